@@ -34,6 +34,8 @@ type budget struct {
 	// servedBytes is the clock of finishTag: what each waiter would have received so far.
 	servedBytes int64
 	stallTimer  *time.Timer
+	// stallTimeout is budgetStallTimeout, except in tests.
+	stallTimeout time.Duration
 }
 
 type budgetWaiter struct {
@@ -41,12 +43,14 @@ type budgetWaiter struct {
 	done                 func(isGranted bool)
 }
 
-func newBudget(capacity int64) *budget { return &budget{capacity: capacity} }
+func newBudget(capacity int64) *budget {
+	return &budget{capacity: capacity, stallTimeout: budgetStallTimeout}
+}
 
 // newUploadBudget returns a budget whose holders may be slow. A waiter therefore does not block
 // smaller ones while it would not fit even if none of those held any bytes.
 func newUploadBudget(capacity int64) *budget {
-	return &budget{capacity: capacity, classBytes: make([]atomic.Int64, getSizeClass(capacity)+1)}
+	return &budget{capacity: capacity, stallTimeout: budgetStallTimeout, classBytes: make([]atomic.Int64, getSizeClass(capacity)+1)}
 }
 
 func getSizeClass(byteCount int64) int { return bits.Len64(uint64(byteCount)) }
@@ -89,7 +93,7 @@ func (b *budget) enqueue(byteCount int64, done func(isGranted bool)) {
 	b.waiterCount.Add(1)
 	if b.grantWaiters(); b.stallTimer == nil && len(b.waiters) > 0 {
 		b.hasProgress.Store(false)
-		b.stallTimer = time.AfterFunc(budgetStallTimeout, b.refuseIfStalled)
+		b.stallTimer = time.AfterFunc(b.stallTimeout, b.refuseIfStalled)
 	}
 }
 
@@ -145,7 +149,7 @@ func (b *budget) refuseIfStalled() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.hasProgress.Swap(false) && len(b.waiters) > 0 {
-		b.stallTimer.Reset(budgetStallTimeout)
+		b.stallTimer.Reset(b.stallTimeout)
 		return
 	}
 	for _, refused := range b.waiters {

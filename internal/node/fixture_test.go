@@ -121,8 +121,16 @@ func startProcess(t *testing.T, process *config.Process, dialer *transport.Diale
 	return n
 }
 
-// occupy takes byteCount of source until release is called.
+// occupy takes byteCount of source until release is called. However late that is, source refuses no waiter.
 func (n *testNode) occupy(source *budget, byteCount int64) (release func()) {
+	source.mutex.Lock()
+	source.stallTimeout = time.Hour
+	source.mutex.Unlock()
+	return n.stallBudget(source, byteCount)
+}
+
+// stallBudget takes byteCount of source until release is called, and lets its waiters time out.
+func (n *testNode) stallBudget(source *budget, byteCount int64) (release func()) {
 	source.usedBytes.Add(byteCount)
 	release = sync.OnceFunc(func() { source.release(byteCount) })
 	n.t.Cleanup(release)
@@ -172,8 +180,13 @@ func (n *testNode) connect(service wire.Service) *testClient {
 	n.t.Helper()
 	conn := must(n.dialer.Dial(n.t.Context(), wire.Endpoint{Address: n.process.Address}, service))(n.t)
 	n.t.Cleanup(func() { conn.Close() })
-	require.NoError(n.t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	return &testClient{Conn: conn, t: n.t, producer: ids.NewProducerID()}
+}
+
+// renewDeadline makes testTimeout bound one step in either direction, since the duration of a whole test depends on the machine.
+func (c *testClient) renewDeadline() {
+	c.t.Helper()
+	require.NoError(c.t, c.SetDeadline(time.Now().Add(testTimeout)))
 }
 
 // encodeAppend returns the frame of the producer's next append.
@@ -188,12 +201,14 @@ func (c *testClient) encodeAppend(data []byte) []byte {
 
 func (c *testClient) send(data []byte) {
 	c.t.Helper()
+	c.renewDeadline()
 	must(c.Write(data))(c.t)
 }
 
 // receive returns the body of the next frame, other than an unrequested Location or a Keepalive.
 func (c *testClient) receive(expected wire.Type) []byte {
 	c.t.Helper()
+	c.renewDeadline()
 	for {
 		actual, body, err := c.Frames.ReadFrame(wire.MaxFrameBytes)
 		require.NoError(c.t, err)
@@ -223,6 +238,7 @@ func (c *testClient) requireSaved(data []byte) ids.Offset {
 // awaitFailure discards frames until the connection fails, and returns the cause.
 func (c *testClient) awaitFailure() (err error) {
 	c.t.Helper()
+	c.renewDeadline()
 	for err == nil {
 		_, _, err = c.Frames.ReadFrame(wire.MaxFrameBytes)
 	}

@@ -84,6 +84,19 @@ func (n *testNode) requireLogs(expected [][][]byte) {
 	}
 }
 
+// appendUntil repeats appendRound until it returns true. Maintenance first fills the journal beside the
+// rounds, and a busy machine slows both alike, so testTimeout starts only after some rounds.
+func appendUntil(t *testing.T, description string, appendRound func() bool) {
+	t.Helper()
+	const untimedRoundCount = 30
+	for range untimedRoundCount {
+		if appendRound() {
+			return
+		}
+	}
+	require.WaitUntil(t, testTimeout, description, appendRound)
+}
+
 func TestTwoLogsReplicateSeparately(t *testing.T) {
 	nodes := startCluster(t, 1, func(*config.Node) {}, "main-1", "main-2")
 	nodes[1].stop()
@@ -95,7 +108,7 @@ func TestTwoLogsReplicateSeparately(t *testing.T) {
 		return nodes[0].isWritable()
 	})
 	expected := make([][][]byte, 2)
-	require.WaitUntil(t, testTimeout, "the journal is in use", func() bool {
+	appendUntil(t, "the journal is in use", func() bool {
 		nodes[0].appendToEach(expected, 100)
 		return nodes[0].hasJournaledLogs()
 	})
@@ -127,7 +140,7 @@ func TestTwoLogsSurviveAPowerLossInOneJournal(t *testing.T) {
 		// A timeout of 0 suspends each log whenever its segments have all of it.
 		n = n.restart(memory, 2, time.Duration(seed)*time.Minute)
 		var image *vfs.Memory
-		require.WaitUntil(t, testTimeout, "the image has both logs in the journal", func() bool {
+		appendUntil(t, "the image has both logs in the journal", func() bool {
 			n.appendToEach(expected, 50)
 			image = memory.Clone(seed)
 			return n.hasJournaledLogs()

@@ -134,16 +134,20 @@ func TestPipelinesOfManySessionsStayInOrder(t *testing.T) {
 			}
 		})
 	}
+	n.waitForStage(stageQueued, clientCount)
 	release()
 	running.Wait()
 	require.Equal(t, "the record count", len(n.readLog()), clientCount*appendCount)
 }
 
+// waitForLogOf returns once n has flushed the whole log. It fails after testTimeout without progress.
 func (n *testNode) waitForLogOf(primary *testNode) {
 	n.t.Helper()
-	require.WaitUntil(n.t, testTimeout, "the standby has flushed the whole log", func() bool {
-		return n.GetLog().GetState().Durable == primary.GetLog().GetState().End
-	})
+	for durable := n.GetLog().GetState().Durable; durable != primary.GetLog().GetState().End; durable = n.GetLog().GetState().Durable {
+		require.WaitUntil(n.t, testTimeout, "the standby flushes more log", func() bool {
+			return n.GetLog().GetState().Durable.Position > durable.Position
+		})
+	}
 }
 
 func TestStandbyWhoseDiskIsBehindPausesAndResumesItsLink(t *testing.T) {

@@ -143,7 +143,7 @@ func TestDisconnectionAtEachStageStoresNothing(t *testing.T) {
 func TestOverloadRefusesAndKeepsTheConnection(t *testing.T) {
 	n := startNode(t)
 	small, large := n.connect(wire.ServiceClient), n.connect(wire.ServiceClient)
-	release := n.occupyBudget()
+	release := n.stallBudget(n.unsaved, maxUnsavedBytes)
 	small.send(small.encodeAppend([]byte("refused")))
 	large.send(large.encodeAppend(makeRecord(3 * maxHeadBytes)))
 	small.requireResult(wire.CodeOverloaded)

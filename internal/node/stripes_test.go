@@ -61,7 +61,6 @@ func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) 
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	writers := []*testClient{client, primary.connect(wire.ServiceClient)}
 	writeRound := func() {
-		require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 		for _, recordBytes := range []int{100, 200 << 10, len(data), 1000, 600 << 10} {
 			client.requireSaved(data[:recordBytes])
 		}
@@ -74,7 +73,6 @@ func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) 
 		// A busy machine appends more slowly than one connection carries, so only a larger record is sure to fill it.
 		// A link that is then idle for 100 ms returns to one connection, so a second writer has the next record ready.
 		for _, writer := range writers {
-			require.NoError(t, writer.SetDeadline(time.Now().Add(testTimeout)))
 			writer.send(writer.encodeAppend(bytes.Repeat(data, 4)))
 		}
 		for _, writer := range writers {
@@ -84,9 +82,7 @@ func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) 
 			writeRound()
 		}
 		// Beside commits that fill their own link, the other gets too few grants to fill it.
-		require.WaitUntil(t, testTimeout, "the asynchronous standby has the log", func() bool {
-			return nodes[2].Replica.disk.Log.GetState().End == primary.Replica.disk.Log.GetState().End
-		})
+		nodes[2].waitForLogOf(primary)
 	}
 	time.Sleep(4 * time.Second) // Stripes that are idle for longer than their timeout have not failed.
 	writeRound()
