@@ -18,6 +18,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/operations/provision"
+	"github.com/epochlog/epochlog/internal/portset"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/witness"
@@ -27,28 +28,25 @@ import (
 // cluster's data node answers only their polls, so it is never appointed.
 func provisionWitnesses(t *testing.T) []string {
 	t.Helper()
-	var nodeListener net.Listener
+	ports := portset.New()
+	t.Cleanup(ports.ReleaseAll)
 	description := &config.Topology{Policy: topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})}
 	description.Policy.SyncStandbys = 0
 	for index := range 4 {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		node := config.Node{Name: fmt.Sprintf("process-%d", index), Site: "main", Address: listener.Addr().String()}
+		address, err := ports.ReserveFree()
+		require.NoError(t, err)
+		node := config.Node{Name: fmt.Sprintf("process-%d", index), Site: "main", Address: address}
 		if index == 0 {
 			description.Nodes = append(description.Nodes, node)
-			nodeListener = listener
 		} else {
 			description.Witnesses = append(description.Witnesses, node)
-			defer func() { _ = listener.Close() }()
 		}
 	}
 	cluster, err := provision.Init(description, filepath.Join(t.TempDir(), "cluster"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	answerPolls(t, nodeListener, cluster.Bundles[0].Path)
+	answerPolls(t, cluster.Bundles[0].Path)
 	var paths []string
 	for _, bundle := range cluster.Bundles {
 		if bundle.Role == pki.RoleWitness {
@@ -58,11 +56,13 @@ func provisionWitnesses(t *testing.T) []string {
 	return paths
 }
 
-func answerPolls(t *testing.T, listener net.Listener, processPath string) {
+func answerPolls(t *testing.T, processPath string) {
 	t.Helper()
 	process, err := config.LoadProcess(processPath)
 	require.NoError(t, err)
 	credentials, err := pki.Load(process.TLS)
+	require.NoError(t, err)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", process.Address)
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
 	var mesh *transport.Mesh

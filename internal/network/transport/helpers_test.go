@@ -19,6 +19,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/portset"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -44,7 +45,7 @@ type testServer struct {
 
 func newTestServer(t testing.TB, authority *pkitest.Authority) *testServer {
 	t.Helper()
-	server := &testServer{authority: authority, endpoint: wire.Endpoint{Name: "main-1", Address: "127.0.0.1:0"}}
+	server := &testServer{authority: authority, endpoint: wire.Endpoint{Name: "main-1"}}
 	server.Server = Server{
 		Credentials: authority.IssueCredentials(pki.RoleNode, "main-1"), Cluster: authority.Cluster,
 		Logger: slog.New(slog.NewTextHandler(&server.log, nil)), HTTP: http.HandlerFunc(writePeerName),
@@ -63,9 +64,19 @@ func startTestServer(t testing.TB) *testServer {
 
 func (s *testServer) start(t testing.TB) *testServer {
 	t.Helper()
+	if s.endpoint.Address == "" { // After a stop, no other socket may take the port.
+		ports := portset.New()
+		t.Cleanup(ports.ReleaseAll)
+		address, err := ports.ReserveFree()
+		require.NoError(t, err)
+		s.endpoint.Address = address
+	}
 	listener, err := net.Listen("tcp", s.endpoint.Address)
 	require.NoError(t, err)
-	s.endpoint.Address = listener.Addr().String()
+	return s.serveListener(t, listener)
+}
+
+func (s *testServer) serveListener(t testing.TB, listener net.Listener) *testServer {
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() { served <- s.Serve(ctx, listener) }()

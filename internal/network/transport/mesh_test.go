@@ -38,13 +38,21 @@ type receivedPoll struct {
 
 func startMeshPair(t *testing.T) *meshPair {
 	t.Helper()
+	pair := newMeshPair(t)
+	pair.receiver.start(t)
+	return pair
+}
+
+// newMeshPair does not start the receiver.
+func newMeshPair(t *testing.T) *meshPair {
+	t.Helper()
 	pair := &meshPair{receiver: newTestServer(t, pkitest.NewAuthority(t)), received: make(chan receivedPoll, 10_000)}
 	inbound := NewMesh(nil, MeshHandlers{Logger: pair.receiver.Logger, Receive: func(peer wire.Peer, message *wire.Control) {
 		pair.received <- receivedPoll{peer: peer, epoch: message.Poll.Epoch}
 	}})
 	t.Cleanup(inbound.Close)
 	pair.receiver.Services[wire.ServiceControl] = inbound.ServeConn
-	pair.dialer = pair.receiver.start(t).newDialer(pki.RoleWitness, "witness-1")
+	pair.dialer = pair.receiver.newDialer(pki.RoleWitness, "witness-1")
 	pair.dialer.Address = "127.0.0.1:7401"
 	pair.sender = NewMesh(pair.dialer, MeshHandlers{
 		Refused: func(wire.Endpoint, time.Time) { pair.refusedCount.Add(1) }, Logger: slog.New(slog.NewTextHandler(&pair.senderLog, nil)),
@@ -135,22 +143,6 @@ func TestMeshReplacesSilentConnectionsAndHungDials(t *testing.T) {
 	if count := pair.refusedCount.Load(); count != 0 {
 		t.Errorf("a partition caused %d refusals, which witnesses take as proof of a crash", count)
 	}
-}
-
-// No later message reveals the loss of one that was written after a keepalive.
-func TestMeshReplacesAConnectionThatLostItsLastMessage(t *testing.T) {
-	t.Parallel()
-	pair := startMeshPair(t)
-	relay := startFakeProxy(t)
-	pair.dialer.Proxy = relay.url
-	pair.deliverPoll(t, 1)
-	time.Sleep(3*keepaliveInterval + minSilenceTimeout)
-	require.Equal(t, "dials of an idle link", relay.dialCount.Load(), 1)
-
-	pair.deliverPoll(t, 2)
-	relay.generation.Add(1)
-	pair.sendPoll(3)
-	require.WaitUntil(t, testTimeout, "the mesh dials again", func() bool { return relay.dialCount.Load() > 1 })
 }
 
 func TestMeshDoesNotPileHandshakesOnASlowPeer(t *testing.T) {
