@@ -20,6 +20,10 @@ import (
 
 const browserTimeout = 60 * time.Second
 
+// neverStaleScript keeps every snapshot current. Otherwise the page rightly hides its data after a few seconds without a processor.
+const neverStaleScript = `AbortSignal.timeout = () => undefined;
+	Response.prototype.json = async function () { return { ...JSON.parse(await this.text()), valid_ms: 3600000 }; };`
+
 // tab is a page of Chromium, driven through the DevTools protocol on a pair of pipes.
 type tab struct {
 	t        *testing.T
@@ -32,8 +36,8 @@ type tab struct {
 	stopDashboard func()
 }
 
-// openDashboard shows a new dashboard in a window of the given width.
-func openDashboard(t *testing.T, width int, adjust func(*admin.Status)) *tab {
+// openDashboard shows a new dashboard in a window of the given width. In each document, scripts run before the page's own.
+func openDashboard(t *testing.T, width int, adjust func(*admin.Status), scripts ...string) *tab {
 	t.Parallel()
 	chromium := testenv.FindProgram(t, "chromium")
 	input, requests, inputErr := os.Pipe()
@@ -45,7 +49,7 @@ func openDashboard(t *testing.T, width int, adjust func(*admin.Status)) *tab {
 	// Chromium exits when its pipe closes.
 	t.Cleanup(func() { _ = errors.Join(requests.Close(), command.Wait(), replies.Close()) })
 
-	b := &tab{t: t, requests: requests, replies: bufio.NewReader(replies), cluster: newFakeCluster(t)}
+	b := &tab{t: t, requests: requests, replies: bufio.NewReader(replies), cluster: newFakeCluster()}
 	b.cluster.adjust = adjust
 	ctx, cancel := context.WithCancel(t.Context())
 	links, stopped := make(chan string, 4), make(chan error)
@@ -59,6 +63,10 @@ func openDashboard(t *testing.T, width int, adjust func(*admin.Status)) *tab {
 	target := b.callMethod("Target.createTarget", map[string]any{"url": "about:blank"})["targetId"]
 	b.session = b.callMethod("Target.attachToTarget", map[string]any{"targetId": target, "flatten": true})["sessionId"].(string)
 	b.callMethod("Emulation.setDeviceMetricsOverride", map[string]any{"width": width, "height": 900, "deviceScaleFactor": 1, "mobile": false})
+	b.callMethod("Page.enable", map[string]any{})
+	for _, script := range scripts {
+		b.callMethod("Page.addScriptToEvaluateOnNewDocument", map[string]any{"source": script})
+	}
 	b.callMethod("Page.navigate", map[string]any{"url": <-links})
 	b.waitUntil(`document.querySelector(".member") != null`)
 	return b
@@ -154,7 +162,7 @@ func TestPageNoticesASamplerThatHangs(t *testing.T) {
 
 func TestSelectedCommandSurvivesUpdates(t *testing.T) {
 	describeTime := func(status *admin.Status) { status.Findings[0].Message = fmt.Sprint("for ", status.Time.Unix(), " s") }
-	b := openDashboard(t, 1400, describeTime)
+	b := openDashboard(t, 1400, describeTime, neverStaleScript)
 	b.evaluate(`getSelection().selectAllChildren(document.querySelector("#findings code"))`)
 	b.adjustStatus(func(status *admin.Status) {
 		describeTime(status)
@@ -175,7 +183,7 @@ func TestManyStandbysOnANarrowScreen(t *testing.T) {
 			})
 		}
 	}
-	b := openDashboard(t, 360, func(status *admin.Status) { addStandbys(status, 0) })
+	b := openDashboard(t, 360, func(status *admin.Status) { addStandbys(status, 0) }, neverStaleScript)
 	require.Equal(t, "legend entries", b.evaluate(`document.querySelectorAll("#lag .legend .name").length`), any(float64(standbyCount)))
 	require.Equal(t, "distinct swatches", b.evaluate(`new Set([...document.querySelectorAll("#lag .swatch")].map((e) => e.className)).size`), any(float64(standbyCount)))
 	b.waitUntil(`document.documentElement.scrollWidth <= 360 && [...document.querySelectorAll(".member")].every((row) => {
@@ -208,7 +216,7 @@ func (c slowHistoryCluster) GetHistory(ctx context.Context) ([]topology.HistoryE
 
 func TestHistoryArrivesWithoutAWitnessMajority(t *testing.T) {
 	t.Parallel()
-	poller := &sampler{cluster: slowHistoryCluster{newFakeCluster(t)}}
+	poller := &sampler{cluster: slowHistoryCluster{newFakeCluster()}}
 	require.NoError(t, poller.takeSample(t.Context(), time.Now()))
 	poller.refreshHistory(t.Context())
 	require.Equal(t, "history entries", len(poller.getSnapshot(0).History), 1)

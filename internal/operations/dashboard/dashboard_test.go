@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -28,10 +29,12 @@ import (
 // markup is put into every text that the cluster supplies.
 const markup = `<b id="injected">&amp;</b>`
 
+const primaryAddress = "main-1.example:7400"
+
 // fakeCluster advances by a second, and by 100 appends of latencySeconds, with
 // each status.
 type fakeCluster struct {
-	primary   *httptest.Server
+	metrics   http.Handler
 	histogram prometheus.Histogram
 
 	mutex          sync.Mutex
@@ -43,16 +46,24 @@ type fakeCluster struct {
 	adjust func(*admin.Status)
 }
 
-func newFakeCluster(t *testing.T) *fakeCluster {
+func newFakeCluster() *fakeCluster {
 	histogram := prometheus.NewHistogram(prometheus.HistogramOpts{Name: commitLatencyMetric, Buckets: []float64{0.001, 0.003, 1}})
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(histogram)
-	primary := httptest.NewTLSServer(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	t.Cleanup(primary.Close)
-	return &fakeCluster{primary: primary, histogram: histogram, term: 2, latencySeconds: 0.002}
+	return &fakeCluster{metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), histogram: histogram, term: 2, latencySeconds: 0.002}
 }
 
-func (c *fakeCluster) GetHTTPClient() *http.Client { return c.primary.Client() }
+func (c *fakeCluster) GetHTTPClient() *http.Client { return &http.Client{Transport: c} }
+
+// RoundTrip answers without a socket and ignores the request's deadline, so a pause of the process cannot fail a scrape.
+func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
+	if expected := "https://" + primaryAddress + "/metrics"; request.URL.String() != expected {
+		return nil, fmt.Errorf("URL is %s, expected %s", request.URL, expected)
+	}
+	recorder := httptest.NewRecorder()
+	c.metrics.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
 
 func (c *fakeCluster) GetStatus(context.Context) (*admin.Status, error) {
 	c.mutex.Lock()
@@ -65,7 +76,7 @@ func (c *fakeCluster) GetStatus(context.Context) (*admin.Status, error) {
 		Cluster: "cluster" + markup, Time: time.Unix(c.tickCount, 0), Epoch: 2, Term: c.term, Primary: "main-1", WitnessMajority: true, Reason: "reason" + markup,
 		SavedOffset: new(ids.Offset(100 * c.tickCount)),
 		Members: []admin.MemberStatus{
-			{Name: "main-1", Site: "main", Role: topology.RolePrimary, Reachable: true, Address: c.primary.Listener.Addr().String()},
+			{Name: "main-1", Site: "main", Role: topology.RolePrimary, Reachable: true, Address: primaryAddress},
 			{Name: "name" + markup, Site: "site" + markup, Role: topology.RoleAsync, Detail: "detail" + markup, HeldBytes: new(int64(3 << 30))},
 		},
 		Witnesses: []admin.WitnessStatus{{Name: "witness" + markup, Site: "main"}},
@@ -84,14 +95,14 @@ func (c *fakeCluster) GetHistory(context.Context) ([]topology.HistoryEntry, erro
 
 // startDashboard returns the links that the dashboard announces.
 func startDashboard(t *testing.T) <-chan string {
-	links, stopped, cluster := make(chan string, 4), make(chan error), newFakeCluster(t)
+	links, stopped, cluster := make(chan string, 4), make(chan error), newFakeCluster()
 	go func() { stopped <- Serve(t.Context(), cluster, 0, func(link string) { links <- link }) }()
 	t.Cleanup(func() { require.NoError(t, <-stopped) })
 	return links
 }
 
 func TestSamples(t *testing.T) {
-	cluster := newFakeCluster(t)
+	cluster := newFakeCluster()
 	poller := &sampler{cluster: cluster}
 	takeSample := func() sample {
 		require.NoError(t, poller.takeSample(t.Context(), time.Unix(cluster.tickCount+1, 0)))
@@ -118,7 +129,7 @@ func TestSamples(t *testing.T) {
 }
 
 func TestNoMeanSpansAGap(t *testing.T) {
-	poller, start := &sampler{cluster: newFakeCluster(t)}, time.Now()
+	poller, start := &sampler{cluster: newFakeCluster()}, time.Now()
 	require.NoError(t, poller.takeSample(t.Context(), start.Add(-time.Hour)))
 	require.Equal(t, "validity of an old sample", poller.getSnapshot(0).ValidMilli, 0)
 	require.NoError(t, poller.takeSample(t.Context(), start))
