@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochlog/epochlog/client"
@@ -125,10 +126,12 @@ func (frozenTarget) Connect(ctx context.Context, _ int) (Writer, error) {
 }
 
 func TestRunAbortsWithoutProgress(t *testing.T) {
-	report, err := Run(t.Context(), Options{Timeout: 200 * time.Millisecond, Connections: 2}, frozenTarget{})
-	if err == nil || report == nil || report.Unknown != 2 || report.Verified {
-		t.Fatalf("report is %+v with error %v, expected an abort with 2 unknown appends", report, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		report, err := Run(t.Context(), Options{Timeout: 200 * time.Millisecond, Connections: 2}, frozenTarget{})
+		if err == nil || report == nil || report.Unknown != 2 || report.Verified {
+			t.Fatalf("report is %+v with error %v, expected an abort with 2 unknown appends", report, err)
+		}
+	})
 }
 
 func TestWALSizes(t *testing.T) {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"maps"
 	"testing"
 	"time"
@@ -45,17 +46,32 @@ func TestBurstsOfSizeAreVerified(t *testing.T) {
 
 func TestLargeWritersAreReportedAndVerifiedSeparately(t *testing.T) {
 	options := Options{Rate: 1000, Duration: 20 * time.Millisecond, Connections: 2, BatchSize: 2, Size: 100, LargeWriters: 3, LargeSize: 4096}
-	target := new(memoryTarget)
-	report, err := Run(t.Context(), options, target)
-	require.NoError(t, err)
-	require.Equal(t, "mismatched", report.Mismatched, 0)
-	require.Equal(t, "small records", report.Saved, 20)
-	require.Equal(t, "counts of each size", target.countSizes(), map[int]int64{100: report.Saved, 4096: report.Large.Saved})
+	runVerified := func(ctx context.Context, target *memoryTarget) *Report {
+		report, err := Run(ctx, options, target)
+		require.NoError(t, err)
+		require.Equal(t, "mismatched", report.Mismatched, 0)
+		counts := target.countSizes()
+		require.Equal(t, "counts of small, large and all records", []int64{counts[100], counts[4096], int64(len(target.records))},
+			[]int64{report.Saved, report.Large.Saved, report.Saved + report.Large.Saved})
+		return report
+	}
+	require.Equal(t, "small records", runVerified(t.Context(), new(memoryTarget)).Saved, 20)
 
-	target = &memoryTarget{misbehave: func(*memoryTarget, []byte) (uint64, error) { return 0, nil }}
-	options.Rate, options.BatchSize, options.Duration = 1, 1, time.Second/2 // The tenth append is a large one.
+	// A busy machine may start no large writer within Duration, so these runs end at the tenth append, which is a large one.
+	options.Rate, options.BatchSize, options.Duration = 1, 1, 0
+	ctx, stop := context.WithCancel(t.Context())
+	report := runVerified(ctx, &memoryTarget{misbehave: func(m *memoryTarget, data []byte) (uint64, error) {
+		stop()
+		return m.store(data), nil
+	}})
+	require.Equal(t, "whether a large record was saved", report.Large.Saved > 0, true)
+
+	ctx, stop = context.WithCancel(t.Context())
 	options.LargeSize = headerBytes
-	report, err = Run(t.Context(), options, target)
+	report, err := Run(ctx, options, &memoryTarget{misbehave: func(*memoryTarget, []byte) (uint64, error) {
+		stop()
+		return 0, nil
+	}})
 	require.NoError(t, err)
 	require.Equal(t, "mismatched after a lost record", report.Mismatched, 1)
 }
