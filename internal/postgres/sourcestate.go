@@ -77,10 +77,11 @@ func (s sourceState) mergeInto(report *wire.ReceiverStatus, isShutDown bool) {
 }
 
 // newAsyncBackends returns the defaults among the exceptions, whose backends are not yet known.
+// The empty name of wire.BoundExceptions may stand for any default, so it counts as that of all roles.
 func (s sourceState) newAsyncBackends() asyncBackends {
 	backends := make(asyncBackends)
 	for _, name := range s.ExceptionNames {
-		backends[name] = backendSet{}
+		backends[cmp.Or(name, formatDefaultName("", ""))] = backendSet{}
 	}
 	return backends
 }

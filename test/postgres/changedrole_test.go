@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // openSession returns a connection of role that is closed when the test ends.
@@ -107,6 +108,26 @@ func TestPostgresNewReceiverKeepsTheDefaultsOfNamesThatAreNotUTF8(t *testing.T) 
 	for _, kind := range []string{"role", "database"} {
 		f.awaitCheck(2, "for "+kind+":m\uFFFDller, 1 connections may keep")
 	}
+	require.NoError(t, conn.Close(t.Context()))
+	f.awaitDatabase("synchronous", isSynchronous)
+}
+
+func TestPostgresNewReceiverKeepsTheDefaultsBeyondTheLimitOfExceptions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	const lastIndex = 100 + wire.MaxAsyncExceptions // Names of equal length sort by index.
+	executeForEachRole := func(statement string) {
+		primary.executeLocally(fmt.Sprintf("FOR i IN 100..%d LOOP EXECUTE format('%s', 'loader' || i); END LOOP", lastIndex, statement))
+	}
+	executeForEachRole("CREATE ROLE %1$s LOGIN; ALTER ROLE %1$s SET synchronous_commit = off")
+	conn := primary.openSession(fmt.Sprint("loader", lastIndex))
+	f.expectStatus(3, "more exceptions", "", "postgres", "fence")
+	f.awaitStoredText(`"role:loader100"`)
+	receiver.stop(syscall.SIGKILL)
+	executeForEachRole("ALTER ROLE %s RESET ALL")
+	f.startReceiver(primary)
+	f.awaitCheck(2, fmt.Sprintf("for role:ALL, 1 connections may keep the earlier default of synchronous_commit until they reconnect (PID %d)", conn.PgConn().PID()))
 	require.NoError(t, conn.Close(t.Context()))
 	f.awaitDatabase("synchronous", isSynchronous)
 }
