@@ -7,7 +7,8 @@
 **Cause:** The forecast let the hold grow at the write rate, although the archive took it off the nodes.
 
 **Fix:** There is no forecast while the hold is in an archive whose uploads keep up. It returns when they fail or fall behind.
+That at first missed a standby that was still inside its history window. And the forecast in an outage took the archive's own hold for the log that is not archived, so `archive release` reset it; it now measures from the archive's end.
 
 **Cost:** None.
 
-**Test:** `TestHoldInAWorkingArchiveHasNoTimeLimit`.
+**Test:** `TestHoldInAWorkingArchiveHasNoTimeLimit`, `TestArchivedHoldInsideTheWindowHasNoTimeLimit`, `TestArchiveReleaseKeepsTheTimeLimitOfAHold`.

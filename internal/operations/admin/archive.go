@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -184,7 +185,11 @@ func (l *findingList) diagnoseInheritance(status *Status, extent *wire.ArchiveEx
 		}
 		lacking = formatArchiveRanges(extent.Inherited)
 	}
-	l.add(SeverityWarning, "archive_inherited", "", "the archive has no copy of its own of %s yet; until it has, keep the objects of cluster %s", lacking, ancestors[len(ancestors)-1].Cluster)
+	var clusters []string
+	for _, ancestor := range ancestors {
+		clusters = append(clusters, "of cluster "+string(ancestor.Cluster))
+	}
+	l.add(SeverityWarning, "archive_inherited", "", "the archive has no copy of its own of %s yet; until it has, keep the objects %s", lacking, strings.Join(clusters, " and "))
 }
 
 // diagnoseArchiveAccess leaves out a failure that diagnoseUploads reports for the whole cluster.

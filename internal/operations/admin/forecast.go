@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // minForecastLagSeconds separates a standby that is behind from one that has log
@@ -30,7 +31,7 @@ func (s *Status) addForecasts() {
 		} else if limitBytes, limit := s.findHoldLimit(member); growthRate > 0 && limit != "" && !s.isHoldMovingToArchive(member) {
 			heldBytes := *member.HeldBytes
 			if archive := s.getArchiveView(); limit == maxHoldLimit && archive != nil && s.findStandbyView(member.ID).IsHeldInArchive {
-				heldBytes = min(heldBytes, archive.HeldBytes) // Only the log that is not archived counts against that limit.
+				heldBytes = min(heldBytes, s.measureUnarchivedBytes(archive)) // Only the log that is not archived counts against that limit.
 			}
 			member.HoldSecondsLeft = new(float64(max(limitBytes-heldBytes, 0)) / growthRate)
 			member.HoldLimit = limit
@@ -38,10 +39,28 @@ func (s *Status) addForecasts() {
 	}
 }
 
+// measureUnarchivedBytes includes the log after the archive's end that `archive release` has taken out of its hold.
+func (s *Status) measureUnarchivedBytes(archive *wire.ArchiveStatus) int64 {
+	if archive.Extent == nil {
+		return archive.HeldBytes
+	}
+	return max(archive.HeldBytes, int64(s.primary.Report.Saved.Position)-int64(archive.Extent.End.Position))
+}
+
 // isHoldMovingToArchive reports whether the archive takes the hold of member off the nodes as it grows.
 func (s *Status) isHoldMovingToArchive(member *MemberStatus) bool {
-	archive := s.getArchiveView()
-	return s.findStandbyView(member.ID).IsHeldInArchive && archive != nil && isArchiveKeepingUp(archive, s.Configuration.Policy.Archive)
+	archive, view := s.getArchiveView(), s.findStandbyView(member.ID)
+	if archive == nil || !isArchiveKeepingUp(archive, s.Configuration.Policy.Archive) {
+		return false
+	}
+	// Inside the history window IsHeldInArchive is false, but HeldBytes already omits the archived log that member lacks.
+	end, holdStart := int64(view.Copy.Saved.Position), int64(s.primary.Report.Saved.Position)-view.HeldBytes
+	if !view.Connected && archive.Extent != nil && end > 0 && end < holdStart {
+		if _, isArchived := archive.Extent.Ranges.Find(view.Copy.Saved.Position); isArchived {
+			return true
+		}
+	}
+	return view.IsHeldInArchive
 }
 
 // isBehind reports whether the primary holds more for member than is in flight.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -34,14 +35,11 @@ func (c *Client) VerifyArchive(ctx context.Context, reportProgress func(next, fi
 		return nil, err
 	}
 	result := &ArchiveVerification{Error: "no reachable node has access to it"}
-	var expected wire.ArchiveExtent
-	if view := status.getArchiveView(); view != nil && view.Extent != nil {
-		expected = *view.Extent
-	}
+	expected := status.findExpectedExtent()
 	failureCount := 0
 	// The asynchronous standbys come last in a status, and no commit waits for them.
 	for _, member := range slices.Backward(status.Members) {
-		if member.node == nil || !member.Readable || member.node.Archive == nil || member.node.Archive.ID != status.Configuration.Archive.ID || member.node.Report.LastTerm != status.Term {
+		if !member.Readable || !status.followsArchive(member.node) {
 			continue
 		}
 		for result.Node, result.Error = member.Name, ""; result.Error == "" && !result.IsFinished; {
@@ -50,11 +48,11 @@ func (c *Client) VerifyArchive(ctx context.Context, reportProgress func(next, fi
 				result.Error = err.Error()
 			} else {
 				result.addStep(&step)
-				reportProgress(result.End, result.First, max(result.End, expected.End.Offset))
+				reportProgress(result.End, result.First, max(result.End, getExpectedEnd(expected)))
 			}
 		}
 		if result.IsFinished {
-			result.compareExtent(&expected)
+			result.compareExtent(expected)
 			break
 		} else if failureCount++; failureCount == maxArchiveCheckers {
 			break
@@ -72,9 +70,37 @@ func (v *ArchiveVerification) addStep(step *wire.ArchiveCheck) {
 	v.Problems, v.Gaps = append(v.Problems, step.Problems...), append(v.Gaps, step.Gaps...)
 }
 
-// compareExtent finds objects that have vanished from the end, which leaves no hole.
+// followsArchive reports whether node, which may be nil, reads the current branch of the current archive.
+func (s *Status) followsArchive(node *wire.NodeStatus) bool {
+	return node != nil && node.Archive != nil && node.Archive.ID == s.Configuration.Archive.ID && node.Report.LastTerm == s.Term
+}
+
+// findExpectedExtent returns the primary's extent. Without a primary, it returns the longest that a node has heard of, or nil.
+func (s *Status) findExpectedExtent() (expected *wire.ArchiveExtent) {
+	if view := s.getArchiveView(); view != nil {
+		return cmp.Or(view.Extent, new(wire.ArchiveExtent))
+	}
+	for _, member := range s.Members {
+		if node := member.node; s.followsArchive(node) && node.ArchiveExtent != nil && getExpectedEnd(node.ArchiveExtent) >= getExpectedEnd(expected) {
+			expected = node.ArchiveExtent
+		}
+	}
+	return expected
+}
+
+// getExpectedEnd returns the offset up to which the archive should have objects, or 0 if extent is nil.
+func getExpectedEnd(extent *wire.ArchiveExtent) ids.Offset {
+	if extent == nil {
+		return 0
+	}
+	return max(extent.End.Offset, extent.Missing.GetEnd().Offset)
+}
+
+// compareExtent finds objects that have vanished from the end, which leaves no hole. expected is nil if it is unknown.
 func (v *ArchiveVerification) compareExtent(expected *wire.ArchiveExtent) {
-	if end := max(expected.End.Offset, expected.Missing.GetEnd().Offset); v.End < end {
+	if end := getExpectedEnd(expected); expected == nil {
+		v.Error = fmt.Sprintf("its objects end at offset %d, and without a primary no reachable node knows its expected end", v.End)
+	} else if v.End < end {
 		v.Problems = append(v.Problems, wire.ArchiveProblem{First: max(v.End, expected.Expired.Offset), End: end, Reason: "the objects are missing"})
 	}
 }

@@ -172,3 +172,49 @@ func TestInheritedGapOfADamagedObjectOutlivesTheAncestorsPrefix(t *testing.T) {
 	maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool { return strings.HasPrefix(key, "cluster/") })
 	requireClaimedOffsets(child, 0, 2, 4, ids.UnboundedOffset)
 }
+
+// The ancestor's gap before StartOffset stays recorded while it uploads that older log.
+func TestUncopiedObjectInAnInheritedGapIsReportedAsInherited(t *testing.T) {
+	store := new(MemoryStore)
+	parent := newFixture(t, store)
+	_, restoreObject := releaseLostObjects(parent, store, new(Uploader))
+	child, uploader := parent.restore(store, "child"), new(Uploader)
+	child.audit(uploader)
+	requireOffsets(t, "inherited log", uploader.GetExtent().Inherited)
+
+	restoreObject(3)
+	var reported []ids.RangeSet
+	store.Intercept = func(operation, key string) error {
+		if operation == "commit" && strings.HasSuffix(key, ".log") {
+			uploader.publishExtent(child.log, &child.task)
+			reported = append(reported, uploader.GetExtent().Inherited)
+		}
+		return nil
+	}
+	child.audit(uploader)
+	require.Equal(t, "number of copies", len(reported), 1)
+	requireOffsets(t, "inherited log during the copy", reported[0], 3, 4)
+	requireOffsets(t, "inherited log after the copy", uploader.GetExtent().Inherited)
+}
+
+func TestLastObjectsAreMissingIfTheUploaderHasNoFinishedSegment(t *testing.T) {
+	store, uploader := new(MemoryStore), new(Uploader)
+	f := newFixture(t, store)
+	f.appendSegments(8, 1, 10)
+	f.upload(uploader)
+	f.release(8)
+	f.audit(uploader)
+	requireOffsets(t, "missing log before the deletion", uploader.GetExtent().Missing)
+	for _, segment := range f.listSegments()[3:] {
+		delete(store.objects, segment.Key)
+	}
+	f.audit(uploader)
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing, 3, 8)
+	successor := NewUploader(nil)
+	f.audit(successor)
+	requireOffsets(t, "missing log after a restart", successor.GetExtent().Missing, 3, 8)
+
+	f.task.StartOffset = 8
+	f.audit(successor)
+	requireOffsets(t, "missing log after the release", successor.GetExtent().Missing)
+}

@@ -292,10 +292,13 @@ func (u *Uploader) commitSegment(ctx context.Context, l *Log, segment *Segment, 
 	return err
 }
 
-// listCopies returns the log of the archive's window that only an ancestor's prefix has.
-func (u *Uploader) listCopies() ids.RangeSet {
-	return u.inherited.Intersect(u.getReadable()).Intersect(ids.NewSuffix(u.start.expired)).Subtract(u.blocked)
+// listUncopiedLog returns the readable log of the archive's window that only an ancestor's prefix has.
+func (u *Uploader) listUncopiedLog() ids.RangeSet {
+	return u.inherited.Intersect(u.getReadable()).Intersect(ids.NewSuffix(u.start.expired))
 }
+
+// listCopies returns the part of listUncopiedLog that can be copied now.
+func (u *Uploader) listCopies() ids.RangeSet { return u.listUncopiedLog().Subtract(u.blocked) }
 
 // copyInherited copies some objects of the ancestors, oldest first, since a live one expires those next.
 func (u *Uploader) copyInherited(ctx context.Context, l *Log, _ Source, task *Task) error {

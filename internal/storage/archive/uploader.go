@@ -16,6 +16,7 @@ import (
 type SegmentFinder interface {
 	ListIntactRanges(limit ids.Position) []ids.Range
 	FindSegment(position ids.Position) (bounds ids.Range, isFound bool)
+	FindSegmentStart(position ids.Position) ids.Point
 	FindReleaseLimit(offset ids.Offset) ids.Position
 	IsCached(position ids.Position) bool
 }
@@ -163,10 +164,14 @@ func (u *Uploader) listHoles(present ids.RangeSet, source SegmentFinder, task *T
 	}
 	end := u.listed.GetEnd()
 	older := u.listOlderLog(source, task)
-	if local := task.listLocalRanges(source).Subtract(older); len(local) > 0 && local.GetFirst().Position > end.Position {
+	local := task.listLocalRanges(source).Subtract(older)
+	if len(local) > 0 && local.GetFirst().Position > end.Position {
 		end = local.GetFirst()
 	} else if older.GetEnd().Position > end.Position {
 		end = older.GetEnd()
+	}
+	if first := source.FindSegmentStart(0); len(local) == 0 && first.Position > end.Position { // An idle log may have no finished segment.
+		end = first
 	}
 	return ids.NewRangeSet(ids.Range{End: end}).Intersect(u.getClaimed()).Subtract(present)
 }
@@ -258,10 +263,11 @@ func (u *Uploader) replaceStart(ctx context.Context, l *Log, next start) error {
 
 func (u *Uploader) publishExtent(source SegmentFinder, task *Task) {
 	claimed, damaged, unchecked := u.getClaimed(), u.getUnreadable(ErrDamaged), u.audit.unchecked.Intersect(u.listed)
+	inherited := u.inherited.Intersect(u.listed).Intersect(claimed).Union(u.listUncopiedLog()) // An inherited gap may have readable objects.
 	extent := wire.ArchiveExtent{
 		Ranges: u.getReadable().Subtract(damaged).Subtract(unchecked), Expired: u.start.expired, ReleasedOffset: u.start.releasedOffset, IsPartial: !u.audit.isComplete,
 		Missing: u.listHoles(u.listed, source, task), Damaged: damaged.Intersect(claimed), Cold: u.getUnreadable(ErrCold).Intersect(claimed),
-		Unchecked: unchecked.Intersect(claimed), Inherited: u.inherited.Intersect(u.listed).Intersect(claimed), Fork: u.fork, DuplicateCount: u.duplicateCount,
+		Unchecked: unchecked.Intersect(claimed), Inherited: inherited, Fork: u.fork, DuplicateCount: u.duplicateCount,
 	}
 	if extent.Refused, extent.Checked = u.getRefused().Intersect(extent.Damaged), u.audit.checked; u.last != nil {
 		extent.First, extent.End, extent.EndTime = u.listed.GetFirst(), u.last.End, time.Unix(0, u.last.UnixNano).UTC()
