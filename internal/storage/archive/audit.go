@@ -45,6 +45,8 @@ type auditState struct {
 type suspectCheck struct {
 	at    time.Time
 	delay time.Duration
+	// isMarkerRefused is true if the check failed, and the store did not accept the missing marker.
+	isMarkerRefused bool
 }
 
 func (u *Uploader) isAuditDue(task *Task) bool {
@@ -221,22 +223,23 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 	}
 	a, checks := &u.audit, map[ids.Range]suspectCheck{}
 	suspects, remaining := u.mergeOrderedSuspects(task, marked)
+	unmarked := u.listUnmarkedFailures(suspects)
 	var unchecked, due []ids.Range
-	for _, suspect := range suspects {
+	for _, suspect := range slices.Concat(suspects, unmarked) {
 		check, isKnown := a.checks[suspect]
-		if !isKnown {
+		if !isKnown || !check.isMarkerRefused && slices.Contains(unmarked, suspect) {
 			unchecked = append(unchecked, suspect)
 		} else if checks[suspect] = check; task.Now.Sub(check.at) >= check.delay {
 			due = append(due, suspect)
 		}
 	}
-	maps.DeleteFunc(u.failures, func(suspect ids.Range, _ error) bool { return !slices.Contains(suspects, suspect) })
 	a.checks, a.unchecked = checks, ids.NewRangeSet(unchecked[min(len(unchecked), maxPassSegments):]...)
 	for _, suspect := range slices.Concat(unchecked[:min(len(unchecked), maxPassSegments)], due[:min(len(due), 1)]) {
 		if err := u.checkSuspect(ctx, l, source, suspect); err != nil {
 			return err
 		}
-		checks[suspect] = suspectCheck{task.Now, backoff.Policy{Min: task.AuditInterval, Max: maxRecheckDelay}.GetNextDelay(checks[suspect].delay)}
+		isMarkerRefused := u.failures[suspect] != nil && slices.Contains(unmarked, suspect) && l.writeMarker(ctx, suspect) != nil
+		checks[suspect] = suspectCheck{task.Now, backoff.Policy{Min: task.AuditInterval, Max: maxRecheckDelay}.GetNextDelay(checks[suspect].delay), isMarkerRefused}
 		if u.failures[suspect] == nil {
 			u.clearSuspect(ctx, l, suspect)
 		}
@@ -259,6 +262,16 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 		return len(remaining[ordered]) > 0
 	})
 	return nil
+}
+
+// listUnmarkedFailures returns, in order, the failures that are not in suspects. Verify deletes the marker of
+// an intact object, but a deletion may also be late or an operator's, so only a check ends a failure.
+func (u *Uploader) listUnmarkedFailures(suspects []ids.Range) []ids.Range {
+	unmarked := slices.DeleteFunc(slices.Collect(maps.Keys(u.failures)), func(failed ids.Range) bool { return slices.Contains(suspects, failed) })
+	slices.SortFunc(unmarked, func(left, right ids.Range) int {
+		return cmp.Or(cmp.Compare(left.First.Position, right.First.Position), cmp.Compare(left.End.Position, right.End.Position))
+	})
+	return unmarked
 }
 
 // mergeOrderedSuspects returns marked with the ranges of task.Suspects that await no deferred check, and the next auditState.remaining.

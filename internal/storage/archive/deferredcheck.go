@@ -56,7 +56,7 @@ func (u *Uploader) checkNextObject(ctx context.Context, l *Log, source Source, t
 		return err
 	}
 	if !u.hasNoFailure(ranges[index]) {
-		a.checks[ranges[index]] = suspectCheck{task.Now, task.AuditInterval}
+		a.checks[ranges[index]] = suspectCheck{at: task.Now, delay: task.AuditInterval}
 		u.publishExtent(source, task)
 	} else if a.remaining[ordered] = slices.Delete(ranges, index, index+1); len(ranges) == 1 {
 		a.checked = append(slices.Clip(a.checked), ordered)

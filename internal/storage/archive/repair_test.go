@@ -654,3 +654,46 @@ func TestLostRecordOfAnExpiryUnderALongerWindow(t *testing.T) {
 	requireOffsets(t, "missing log", uploader.GetExtent().Missing)
 	requireOffsets(t, "the archive", uploader.GetExtent().Ranges, 2, 12)
 }
+
+func TestDamagedObjectIsCheckedAndMarkedAgainIfItsMarkerIsDeleted(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	f.release(10)
+	damagedKey := f.listSegments()[1].Key
+	store.objects[damagedKey].content[70] ^= 1
+	require.ErrorIs(t, readAll(t, f.getArchivedLog(), 2, 4), ErrDamaged)
+	deleteMarkers := func() {
+		maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool { return strings.Contains(key, "/suspects/") })
+	}
+	f.audit(uploader)
+	deleteMarkers()
+	f.audit(uploader)
+	requireOffsets(t, "damaged log", uploader.GetExtent().Damaged, 2, 4)
+	successor := NewUploader(nil)
+	f.audit(successor)
+	requireOffsets(t, "damaged log after a restart", successor.GetExtent().Damaged, 2, 4)
+
+	// A store that refuses the marker does not cost a read at each audit.
+	var readCount atomic.Int64
+	store.Intercept = func(operation, key string) error {
+		if key == damagedKey {
+			readCount.Add(1)
+		} else if operation == "commit" && strings.Contains(key, "/suspects/") {
+			return ErrFull
+		}
+		return nil
+	}
+	deleteMarkers()
+	f.audit(successor)
+	readsPerCheck := readCount.Load()
+	for range 15 {
+		f.audit(successor)
+	}
+	requireOffsets(t, "damaged log in a full store", successor.GetExtent().Damaged, 2, 4)
+	require.Equal(t, "number of checks in 16 audit intervals", readCount.Load()/readsPerCheck, 5)
+
+	store.Intercept = nil
+	store.objects[damagedKey].content[70] ^= 1
+	f.task.Now = f.task.Now.Add(maxRecheckDelay)
+	f.audit(successor)
+	requireOffsets(t, "damaged log after its repair", successor.GetExtent().Damaged)
+}
