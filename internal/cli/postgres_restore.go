@@ -119,7 +119,9 @@ be started, and repeating the command continues the replay.`,
 	flags := command.Flags()
 	source.addTo(flags)
 	flags.Func("target-time", "keep the commits up to this `time`, which needs a zone", func(text string) (err error) {
-		options.TargetTime, err = postgres.ParseTimestamp(text, nil)
+		if options.TargetTime, err = postgres.ParseTimestamp(text, nil); err == nil && options.TargetTime.IsZero() { // It would mean no target.
+			return errors.New("that time is before any commit")
+		}
 		return err
 	})
 	flags.StringVar(&options.TargetName, "target-name", "", "stop at the restore point with this `name`")

@@ -172,6 +172,7 @@ func TestPostgresRestoreCommand(t *testing.T) {
 
 	// Each refusal leaves the directory as the next needs it.
 	f.expectRestoreFailure(2, "with a zone", "plain", "refused", "--target-time", "2027-01-08 09:30")
+	f.expectRestoreFailure(2, "before any commit", "plain", "refused", "--target-time", "0001-01-01 00:00:00+00")
 	f.expectRestoreFailure(3, "is before the backup", "plain", "refused", "--target-time", early)
 	f.expectRestoreFailure(3, "is not empty", "plain", "primary")
 	f.expectRestoreFailure(3, "within the backup", "plain", "plain/inner")

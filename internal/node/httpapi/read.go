@@ -41,7 +41,9 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 		parameters.recordError("query parameter since excludes from and previous_term")
 	}
 	message.Follow = parameters.getBool("follow")
-	message.PreviousTerm = ids.Term(parameters.getUint("previous_term"))
+	if message.PreviousTerm = ids.Term(parameters.getUint("previous_term")); message.PreviousTerm != 0 && message.From == nil {
+		parameters.recordError("query parameter previous_term requires from")
+	}
 	if message.PreviousCluster = ids.ClusterID(parameters.getString("previous_cluster")); parameters.has("previous_cluster") && message.From == nil {
 		parameters.recordError("query parameter previous_cluster requires from")
 	}

@@ -84,7 +84,7 @@ func TestReadParameters(t *testing.T) {
 	if actual := <-requests; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("request is %+v, expected %+v", actual, expected)
 	}
-	for _, suffix := range []string{"?count=0", "?from=x", "?follow=yes", "?max_lag=5", "?max_lag=0s", "?maxlag=5s", "?encoding=hex", "/x", "/1?follow=true"} {
+	for _, suffix := range []string{"?count=0", "?from=x", "?follow=yes", "?max_lag=5", "?max_lag=0s", "?maxlag=5s", "?encoding=hex", "?previous_term=4", "/x", "/1?follow=true"} {
 		server.get(t, "/v1/records"+suffix).requireError(t, 400, "malformed", "")
 	}
 }
