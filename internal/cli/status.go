@@ -194,7 +194,7 @@ func describeMemberState(status *admin.Status, member admin.MemberStatus) string
 		return "DISCONNECTED"
 	case member.Throttle != "" && member.CatchUpSeconds == nil:
 		return "HELD BACK (" + strings.ReplaceAll(string(member.Throttle), "_", " ") + ")"
-	case member.HoldSecondsLeft != nil:
+	case member.IsFallingBehind():
 		return "NOT GAINING"
 	case member.Role == topology.RoleJoining:
 		return "copying"

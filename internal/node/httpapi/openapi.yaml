@@ -723,7 +723,7 @@ components:
         lag_seconds: {$ref: "#/components/schemas/OptionalSeconds"}
         held_bytes: {$ref: "#/components/schemas/OptionalInteger"}
         throttle: {type: string, enum: [network, primary_disk, own_disk], description: Present while the member is held back so that commits do not wait.}
-        hold_seconds_left: {type: number, nullable: true, description: Null unless the hold grows.}
+        hold_seconds_left: {type: number, nullable: true, description: Null if the hold does not grow or the archive takes it.}
         catch_up_seconds: {type: number, nullable: true, description: Null unless the member is behind and gaining.}
         catch_up_sources: {type: array, items: {type: string}, description: The peers from which it fetches the log while it is far behind.}
         retained_bytes: {$ref: "#/components/schemas/OptionalInteger"}

@@ -48,6 +48,11 @@ func (s *Status) getArchiveView() *wire.ArchiveStatus {
 	return s.primary.Primary.Archive
 }
 
+// hasArchiveAccess reports whether node, which may be nil, has reached the store of the current archive.
+func (s *Status) hasArchiveAccess(node *wire.NodeStatus) bool {
+	return node != nil && node.Archive != nil && node.Archive.ID == s.Configuration.Archive.ID
+}
+
 // ListArchiveLosses returns the first ranges whose objects are missing or damaged, as many as a change takes.
 func (s *Status) ListArchiveLosses() (lost ids.RangeSet) {
 	if view := s.getArchiveView(); view != nil && view.Extent != nil {

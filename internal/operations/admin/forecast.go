@@ -26,7 +26,7 @@ func (s *Status) addForecasts() {
 		if member.Connected {
 			growthRate -= float64(*member.ReceiveBytesPerSecond)
 		}
-		if growthRate < 0 {
+		if member.isFallingBehind = growthRate > 0; growthRate < 0 {
 			member.CatchUpSeconds = new(float64(*member.LagBytes) / -growthRate)
 		} else if limitBytes, limit := s.findHoldLimit(member); growthRate > 0 && limit != "" && !s.isHoldMovingToArchive(member) {
 			heldBytes := *member.HeldBytes
@@ -38,6 +38,9 @@ func (s *Status) addForecasts() {
 		}
 	}
 }
+
+// IsFallingBehind reports whether the member is behind and its lag grows, even if its hold has no time limit.
+func (m *MemberStatus) IsFallingBehind() bool { return m.isFallingBehind }
 
 // measureUnarchivedBytes includes the log after the archive's end that `archive release` has taken out of its hold.
 func (s *Status) measureUnarchivedBytes(archive *wire.ArchiveStatus) int64 {
@@ -53,14 +56,18 @@ func (s *Status) isHoldMovingToArchive(member *MemberStatus) bool {
 	if archive == nil || !isArchiveKeepingUp(archive, s.Configuration.Policy.Archive) {
 		return false
 	}
-	// Inside the history window IsHeldInArchive is false, but HeldBytes already omits the archived log that member lacks.
-	end, holdStart := int64(view.Copy.Saved.Position), int64(s.primary.Report.Saved.Position)-view.HeldBytes
-	if !view.Connected && archive.Extent != nil && end > 0 && end < holdStart {
-		if _, isArchived := archive.Extent.Ranges.Find(view.Copy.Saved.Position); isArchived {
-			return true
-		}
+	if view.IsHeldInArchive || archive.Extent == nil {
+		return view.IsHeldInArchive
 	}
-	return view.IsHeldInArchive
+	end := view.Copy.Saved.Position
+	if _, isArchived := archive.Extent.Ranges.Find(end); !isArchived {
+		return false
+	}
+	if view.Connected { // Its hold moves when it reaches a limit, if member reads the archive.
+		return s.hasArchiveAccess(member.node)
+	}
+	// Inside the history window IsHeldInArchive is false, but HeldBytes already omits the archived log that member lacks.
+	return end > 0 && int64(end) < int64(s.primary.Report.Saved.Position)-view.HeldBytes
 }
 
 // isBehind reports whether the primary holds more for member than is in flight.

@@ -116,7 +116,7 @@ type MemberStatus struct {
 	// HeldBytes is the log that no node may release because this member lacks it.
 	HeldBytes *int64 `json:"held_bytes"`
 	// HoldSecondsLeft is the time, at the current rates, until the hold reaches
-	// HoldLimit and the member needs a resync. It is nil unless the hold grows.
+	// HoldLimit and the member needs a resync. It is nil unless the hold grows, and while the archive takes it.
 	HoldSecondsLeft *float64 `json:"hold_seconds_left"`
 	HoldLimit       string   `json:"hold_limit,omitempty"`
 	// Throttle says what the member is held back from, so that commits do not wait for it.
@@ -131,7 +131,8 @@ type MemberStatus struct {
 	CertificateExpiry     time.Time `json:"certificate_expiry,omitzero"`
 
 	// node is the member's own report, or nil.
-	node *wire.NodeStatus
+	node            *wire.NodeStatus
+	isFallingBehind bool
 }
 
 // WitnessStatus is one witness of the configuration.

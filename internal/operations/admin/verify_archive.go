@@ -52,7 +52,7 @@ func (c *Client) VerifyArchive(ctx context.Context, reportProgress func(next, fi
 			}
 		}
 		if result.IsFinished {
-			result.compareExtent(expected)
+			result.compareExtent(expected, status.findFirstStoredOffset())
 			break
 		} else if failureCount++; failureCount == maxArchiveCheckers {
 			break
@@ -72,13 +72,13 @@ func (v *ArchiveVerification) addStep(step *wire.ArchiveCheck) {
 
 // followsArchive reports whether node, which may be nil, reads the current branch of the current archive.
 func (s *Status) followsArchive(node *wire.NodeStatus) bool {
-	return node != nil && node.Archive != nil && node.Archive.ID == s.Configuration.Archive.ID && node.Report.LastTerm == s.Term
+	return s.hasArchiveAccess(node) && node.Report.LastTerm == s.Term
 }
 
 // findExpectedExtent returns the primary's extent. Without a primary, it returns the longest that a node has heard of, or nil.
 func (s *Status) findExpectedExtent() (expected *wire.ArchiveExtent) {
 	if view := s.getArchiveView(); view != nil {
-		return cmp.Or(view.Extent, new(wire.ArchiveExtent))
+		return cmp.Or(view.Extent, &wire.ArchiveExtent{IsPartial: true})
 	}
 	for _, member := range s.Members {
 		if node := member.node; s.followsArchive(node) && node.ArchiveExtent != nil && getExpectedEnd(node.ArchiveExtent) >= getExpectedEnd(expected) {
@@ -96,11 +96,25 @@ func getExpectedEnd(extent *wire.ArchiveExtent) ids.Offset {
 	return max(extent.End.Offset, extent.Missing.GetEnd().Offset)
 }
 
+// findFirstStoredOffset returns the lowest offset at which the log of a readable member starts.
+func (s *Status) findFirstStoredOffset() ids.Offset {
+	first := ids.UnboundedOffset
+	for _, member := range s.Members {
+		if member.Readable {
+			first = min(first, *member.FirstOffset)
+		}
+	}
+	return first
+}
+
 // compareExtent finds objects that have vanished from the end, which leaves no hole. expected is nil if it is unknown.
-func (v *ArchiveVerification) compareExtent(expected *wire.ArchiveExtent) {
+// A partial extent omits missing objects, so the archive must then reach firstStored, where the nodes' log starts.
+func (v *ArchiveVerification) compareExtent(expected *wire.ArchiveExtent, firstStored ids.Offset) {
 	if end := getExpectedEnd(expected); expected == nil {
 		v.Error = fmt.Sprintf("its objects end at offset %d, and without a primary no reachable node knows its expected end", v.End)
 	} else if v.End < end {
 		v.Problems = append(v.Problems, wire.ArchiveProblem{First: max(v.End, expected.Expired.Offset), End: end, Reason: "the objects are missing"})
+	} else if expected.IsPartial && v.End < firstStored {
+		v.Error = fmt.Sprintf("its objects end at offset %d, the nodes' log starts at offset %d, and no uploader has reported yet whether the log between them is missing", v.End, firstStored)
 	}
 }
