@@ -187,3 +187,27 @@ func TestHoldOfADamagedSegmentKeepsNoNewStandbyOutOfTheCommitSet(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletedObjectIsHeldInAFullStoreAfterARestartOfEveryNode(t *testing.T) {
+	runScenario(t, giveWindowOf512KiB, func(c *scenario) {
+		c.archiveOlderLog()
+		position := ids.Position(c.writeHistory(32<<10)) + 1
+		c.writeHistory(128 << 10)
+		c.runFor(2 * time.Second)
+		segment := c.findObject(position)
+		c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+		c.restartEveryNode()
+		c.waitForWrites()
+		c.deleteSegments(func(stored archive.Segment) bool { return stored.Key == segment.Key })
+		c.runFor(3 * time.Second)
+		c.writeHistory(512 << 10)
+		c.runFor(2 * time.Second)
+		first := c.n6.getNode().first
+		c.require(first <= segment.Start.Position, "the log of n6 starts at position %d, expected the segment of the deleted object at %d", first, segment.Start.Position)
+		c.store.faultyUntil = c.now
+		c.waitFor("the segment is archived again", func() bool {
+			_, isArchived := c.getArchivedCopy(c.getNewest()).Find(position)
+			return isArchived
+		})
+	})
+}

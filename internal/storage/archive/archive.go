@@ -190,8 +190,16 @@ func writeVersionedDocument(ctx context.Context, store Store, key string, versio
 	if err != nil {
 		return err
 	}
-	return createObject(ctx, store, key, encoded)
+	if err := createObject(ctx, store, key, encoded); err != nil {
+		return documentWriteError{err}
+	}
+	return nil
 }
+
+// documentWriteError marks the failure to store a document, after which listings and reads may still work.
+type documentWriteError struct{ error }
+
+func (e documentWriteError) Unwrap() error { return e.error }
 
 func ignoreExisting(err error) error {
 	if errors.Is(err, ErrExists) {

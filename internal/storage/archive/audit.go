@@ -73,7 +73,8 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{
 		u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments, u.checkSuspects, followAncestor, u.shrinkGaps, storeTrim,
 	} {
-		if stepError := step(ctx, l, source, task); errors.Is(stepError, ErrFull) { // Expiry needs the remaining steps.
+		stepError := step(ctx, l, source, task)
+		if _, isWriteError := errors.AsType[documentWriteError](stepError); isWriteError || errors.Is(stepError, ErrFull) { // Expiry and the holds of lost log need the remaining steps.
 			err = stepError
 		} else if stepError != nil {
 			return stepError

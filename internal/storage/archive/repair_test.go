@@ -697,3 +697,39 @@ func TestDamagedObjectIsCheckedAndMarkedAgainIfItsMarkerIsDeleted(t *testing.T) 
 	f.audit(successor)
 	requireOffsets(t, "damaged log after its repair", successor.GetExtent().Damaged)
 }
+
+// Until it has an extent of its own term, the primary counts on the archive's account in the ledger.
+func TestFirstUploaderOfATermReportsADeletedObjectWhileWritesFail(t *testing.T) {
+	for _, writeError := range []error{ErrFull, errors.New("access is denied")} {
+		for deletedIndex, expected := range map[int][]ids.Offset{1: {0, 2, 4, 12}, 5: {0, 10}} {
+			f, store, _ := newArchivedFixture(t)
+			delete(store.objects, f.listSegments()[deletedIndex].Key)
+			f.term++
+			f.appendCheckpoint()
+			store.Intercept = func(operation, _ string) error {
+				if operation == "commit" {
+					return writeError
+				}
+				return nil
+			}
+			uploader := NewUploader(nil)
+			require.ErrorIs(t, f.advance(uploader), writeError)
+			require.Equal(t, "whether there is an extent after the error "+writeError.Error(), uploader.GetExtent() != nil, true)
+			requireOffsets(t, "archived log", uploader.GetExtent().Ranges, expected...)
+		}
+	}
+}
+
+func TestUploaderThatCannotListReportsNoExtent(t *testing.T) {
+	f, store, previous := newArchivedFixture(t)
+	listError := errors.New("the listing failed")
+	store.Intercept = func(operation, key string) error {
+		if operation == "list" && strings.Contains(key, "/segments") {
+			return listError
+		}
+		return nil
+	}
+	uploader := NewUploader(previous.GetExtent())
+	require.ErrorIs(t, f.advance(uploader), listError)
+	require.Equal(t, "whether there is an extent", uploader.GetExtent() != nil, false)
+}

@@ -107,7 +107,7 @@ func NewUploader(known *wire.ArchiveExtent) *Uploader {
 	return u
 }
 
-// GetExtent returns nil until the store has taken a segment, needed none, or lost one. It returns the same pointer while nothing changes.
+// GetExtent returns nil until an audit has ended, and the store has then taken a segment, failed, needed none, or lost one. It returns the same pointer while nothing changes.
 func (u *Uploader) GetExtent() *wire.ArchiveExtent { return u.extent.Load() }
 
 // Stop makes uploads fail from now on, so that they do not race those of the next uploader.
@@ -139,11 +139,14 @@ func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task 
 		u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited, u.runDeferredCheck,
 	} {
 		if err := step(ctx, l, source, task); err != nil {
-			if !errors.Is(err, ErrFull) || !u.audit.isStartKnown {
-				return err
+			if errors.Is(err, ErrFull) && u.audit.isStartKnown {
+				if _ = u.runDeferredCheck(ctx, l, source, task); u.isExpiryDue(task) {
+					_ = u.expireSegments(ctx, l, source, task) // It never fails.
+					u.publishExtent(source, task)
+				}
 			}
-			if _ = u.runDeferredCheck(ctx, l, source, task); u.isExpiryDue(task) {
-				_ = u.expireSegments(ctx, l, source, task) // It never fails.
+			// Without an extent, the primary counts on the ledger's account, whose objects may be gone.
+			if u.GetExtent() == nil && !u.audit.auditedAt.IsZero() {
 				u.publishExtent(source, task)
 			}
 			return err
