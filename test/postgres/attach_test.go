@@ -227,7 +227,7 @@ func TestPostgresSmartShutdownOutlastsAStalledLog(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, nil)
 			var primary *server
-			receiver := &process{t: t, command: new(exec.Cmd), logPath: f.cluster.GetLogPath("main-1")}
+			var receiver *process
 			if mode == "attach" {
 				primary = f.startAttachedPrimary()
 			} else {
@@ -235,13 +235,19 @@ func TestPostgresSmartShutdownOutlastsAStalledLog(t *testing.T) {
 			}
 			primary.takeBackup("backup")
 			primary.execute("INSERT INTO commits VALUES (1)")
-			f.cluster.Must(f.cluster.Pause("main-2", "main-3"))
+			status := f.cluster.AwaitHealthy()
+			standbyNames := []string{status.Members[1].Name, status.Members[2].Name}
+			if mode == "attach" {
+				receiver = &process{t: t, command: new(exec.Cmd), logPath: f.cluster.GetLogPath(status.Primary)}
+			}
+			f.cluster.Must(f.cluster.Pause(standbyNames...))
 			commit := primary.startCommit("INSERT INTO commits VALUES (2)")
 			require.NoError(t, primary.command.Process.Signal(syscall.SIGTERM))
 			primary.awaitOutput("received smart shutdown request")
-			receiver.awaitOutput("the log has saved no WAL")
+			// The timeouts of the pending append and of the query for the log's end expire at about the same time.
+			receiver.awaitOutput("the log has saved no WAL", "the log has not confirmed its end")
 
-			f.cluster.Must(f.cluster.Resume("main-2", "main-3"))
+			f.cluster.Must(f.cluster.Resume(standbyNames...))
 			primary.awaitExit()
 			require.NoError(t, <-commit)
 			expectCommits(f.startRecovery("backup", "restored", "").awaitWritable(), 1, 2)

@@ -204,7 +204,7 @@ func TestPostgresFenceFailsUnlessThePromotionIsSafe(t *testing.T) {
 	standby.awaitCondition("pg_get_wal_replay_pause_state() = 'paused'")
 	primary.execute("INSERT INTO commits VALUES (2)")
 
-	f.expectStatus(1, "do not promote", "", "postgres", "fence", "--dsn", standby.dsn, "--timeout", "3s")
+	f.expectStatus(1, "do not promote", "", "postgres", "fence", "--dsn", standby.dsn, "--timeout", "8s") // The timeout also covers the checks before the fence is saved.
 	standby.execute("SELECT pg_wal_replay_resume()")
 	f.cluster.MustRun("", "postgres", "fence", "--dsn", standby.dsn)
 

@@ -33,6 +33,7 @@ var (
 )
 
 // patroniTemplate is the sample of docs/postgres-failover.md, with short timeouts and this test's addresses.
+// A leader demotes itself if one request to etcd takes half of retry_timeout, so that must exceed a stall of the host.
 const patroniTemplate = `scope: test
 name: $name
 restapi: {listen: "$api", connect_address: "$apiProxy"}
@@ -41,9 +42,9 @@ watchdog: {mode: "off"}
 bootstrap:
   initdb: [data-checksums, no-sync, {wal-segsize: "1"}]
   dcs:
-    ttl: 5
+    ttl: 15
     loop_wait: 1
-    retry_timeout: 2
+    retry_timeout: 7
     maximum_lag_on_failover: 1099511627776
     slots: {epochlog: {type: physical}}
     postgresql:

@@ -3,6 +3,7 @@ package postgres
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,17 +14,17 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
-// awaitOutput waits until the process has printed text.
-func (p *process) awaitOutput(text string) {
+// awaitOutput waits until the process has printed any of texts.
+func (p *process) awaitOutput(texts ...string) {
 	p.t.Helper()
 	clustertest.WaitUntil(p.t, func() error {
-		hasExited := p.hasExited()
-		if strings.Contains(p.readLog(), text) {
+		hasExited, output := p.hasExited(), p.readLog()
+		if slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(output, text) }) {
 			return nil
 		} else if hasExited {
-			p.t.Fatalf("%q exited without printing %q", p.command.Args, text)
+			p.t.Fatalf("%q exited without printing %q", p.command.Args, texts)
 		}
-		return fmt.Errorf("%q has not printed %q", p.command.Args, text)
+		return fmt.Errorf("%q has not printed %q", p.command.Args, texts)
 	})
 }
 
@@ -182,11 +183,7 @@ func TestPostgresReceiverAppliesWALSenderTimeoutToASilentServer(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	primary, receiver := f.startPrimary("wal_sender_timeout=1500ms")
-	processIDs, err := query[int](primary, "SELECT active_pid FROM pg_replication_slots")
-	require.NoError(t, err)
-	require.NoError(t, syscall.Kill(processIDs[0], syscall.SIGSTOP))
-	resume := func() { _ = syscall.Kill(processIDs[0], syscall.SIGCONT) } // It may have exited.
-	defer resume()
+	resume := primary.suspendProcess("pid IN (SELECT active_pid FROM pg_replication_slots)")
 	receiver.awaitOutput("sent nothing for 1.5s")
 	resume()
 	primary.execute("INSERT INTO commits VALUES (1)")
