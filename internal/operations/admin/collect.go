@@ -173,11 +173,22 @@ func ListNodeEndpoints(configuration *topology.Configuration) []wire.Endpoint {
 // GetConfiguration returns the newest configuration that a majority of the
 // witnesses knows or, without one, that any process knows.
 func (c *Client) GetConfiguration(ctx context.Context) (*topology.Configuration, error) {
-	status, err := c.collectStatus(ctx, hasWitnessLeader)
+	status, err := c.collectWitnessStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return status.Configuration, nil
+}
+
+// collectWitnessStatus is collectStatus until hasWitnessLeader. If no process has answered within ReplyTimeout,
+// the caller's own host may have stalled, so one more round follows with slowReplyTimeout.
+func (c *Client) collectWitnessStatus(ctx context.Context) (*Status, error) {
+	startedAt := time.Now()
+	status, err := c.collectStatus(ctx, hasWitnessLeader)
+	if err != nil && ctx.Err() == nil && time.Since(startedAt) >= c.ReplyTimeout {
+		return c.collectStatusWithin(ctx, slowReplyTimeout, hasWitnessLeader)
+	}
+	return status, err
 }
 
 // hasWitnessLeader accepts a partial status that has the newest committed epoch.
@@ -194,7 +205,7 @@ type History struct {
 // GetHistory returns every epoch, oldest first, from the reachable witness that
 // knows the newest one. It works without a witness majority.
 func (c *Client) GetHistory(ctx context.Context) ([]topology.HistoryEntry, error) {
-	status, err := c.collectStatus(ctx, hasWitnessLeader)
+	status, err := c.collectWitnessStatus(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -23,3 +23,20 @@ func TestSlowStatusReplyDoesNotRefuseAChange(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowRepliesOfAllProcessesDoNotFailTheSearchForAWitness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(t)
+		for _, process := range cluster.processes {
+			process.replyDelay = 2 * DefaultReplyTimeout
+		}
+		_, err := cluster.newClient("main-1", "witness-1").GetConfiguration(t.Context())
+		expectEqual(t, "error with slow processes", nil, err)
+
+		for _, process := range cluster.processes {
+			process.isFrozen = true
+		}
+		_, err = cluster.newClient("main-1", "witness-1").GetConfiguration(t.Context())
+		expectContains(t, err, "no reply within 3s")
+	})
+}

@@ -122,7 +122,7 @@ type attemptResult struct {
 // attemptRequest sends request to a witness that has just answered, since a
 // request sent to a frozen one would have an unknown outcome.
 func (c *Client) attemptRequest(ctx context.Context, request ChangeRequest, attempt int) (*Outcome, attemptResult) {
-	status, err := c.collectStatus(ctx, hasWitnessLeader)
+	status, err := c.collectWitnessStatus(ctx)
 	if err != nil {
 		return nil, attemptResult{err: err, isFinal: true}
 	}
