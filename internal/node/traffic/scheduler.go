@@ -221,7 +221,11 @@ func (s *Scheduler) getQuantum(now time.Time) int {
 	default:
 		return s.profile.maxQuantumBytes
 	}
-	byteCount := int(s.capacity.bytesPerSecond * quantumTime.Seconds())
+	duration := quantumTime
+	if s.profile == Network && s.shortage.isActive(now) {
+		duration = minSuspension // A link has one grant at a time, and waits for a processor between two of them.
+	}
+	byteCount := int(s.capacity.bytesPerSecond * duration.Seconds())
 	return min(max(byteCount, s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
 }
 
