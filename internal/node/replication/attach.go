@@ -205,7 +205,7 @@ func (f *follower) finishDiscard(now time.Time, intactEnd *ids.Point, err error)
 			pending.link.close()
 		}
 		if isAppointed {
-			f.discardRetryTime = now.Add(discardRetryDelay)
+			f.discardRetryTime, f.stalledTerm = now.Add(discardRetryDelay), node.GetConfiguration().Term
 		}
 	case errors.Is(err, wal.ErrOutOfRange): // The primary's log may be the foreign one, so this one stays.
 		node.halt(now, fmt.Errorf("a term of the primary starts at offset %d, where this log has no batch; %s: %w", f.discardedFrom.Offset, foreignLogHint, err))

@@ -40,6 +40,8 @@ type follower struct {
 	pending       pendingAttach
 	// discardRetryTime is when an appointee repeats a discard that lacked space, or zero.
 	discardRetryTime time.Time
+	// stalledTerm is the last term whose start, with this process as the appointee, has waited for such a retry.
+	stalledTerm ids.Term
 	// echo is the primary's latest stamp in term, which arrived at echoedAt.
 	echo     wire.Stamp
 	echoedAt time.Time

@@ -41,6 +41,9 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 	}
 	if configuration := n.GetConfiguration(); configuration != nil {
 		status.Term = configuration.Term
+		if n.primary == nil && status.Term != 0 && status.Term == n.follower.stalledTerm {
+			status.FreeBytes = min(0, status.FreeBytes) // As after a refused flush: a quarantine can need more than the reserve.
+		}
 		if configuration.Policy.Archive.URL != "" {
 			status.Archive, status.ArchiveExtent = new(n.archive.GetReport()), n.archive.GetExtent()
 		}
