@@ -22,3 +22,20 @@ during the shortage, they add up to 340 ms for about a second, against 280 ms be
 
 **Test.** `TestShortageOfProcessorTimeOnThePrimaryHoldsNoStandbyBack`: the longest lag is 0.4 s instead of a growing 4 to 5 s, and with the whole commit set starved at most 1.7 s in 200 seeds, and 2.1 s in one more.
 `TestPrimaryThatIsShortOfProcessorTimeDoesNotFloodAFullInterface` guards the commits.
+
+## One small grant for each time slice
+
+**Found by** a model tester of the core, with the primary on one core beside two busy loops, at 15 MB/s.
+
+**Symptom.** The asynchronous standbys got 1 to 10 MB/s, and lagged by 6 to 16 s after 18 s.
+
+**Cause.** A link has one grant at a time, which passes through the committer and the sender's goroutine. Each step waited for a time slice, so a link used at most 140 grants a second,
+of 16 KiB each. No request waited in the scheduler for most of the time. The simulator does not model those steps.
+
+**Fix.** While suspensions recur, a network grant has 5 ms of the capacity instead of 0.25 ms. The longest lag was then 0.2 to 2.3 s in 9 runs.
+
+**Cost.** On a starved primary whose interface is also full, a commit can wait behind one such grant, of at most 512 KiB. The standbys' log also takes more of that primary's processor time.
+
+**Still open.** The scheduler sees a suspension only while a request waits, and only from 5 ms. Between detections the grants are small again, so nothing bounds the lag under shorter time slices.
+
+**Test.** `traffic.TestSenderThatWaitsForAProcessorIsNotLimitedByTheQuantum`, whose case with short time slices is marked.

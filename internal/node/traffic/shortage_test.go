@@ -1,13 +1,18 @@
 package traffic
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
-// The process runs once in each period. Its commits meet no queue, and its sender uses at most one grant each time.
-func TestSenderThatWaitsForAProcessorIsNotLimitedByTheQuantum(t *testing.T) {
-	const period, duration, commitBytes, minBytesPerSecond = 3 * minSuspension, 4 * time.Second, 256 << 10, 4 << 20
+// checkRateOfIntermittentSender models a process that runs once in each period. Its commits meet no queue, and its sender uses at most one grant each time.
+func checkRateOfIntermittentSender(t *testing.T, period time.Duration) error {
+	t.Helper()
+	const duration, commitBytes, minBytesPerSecond = 4 * time.Second, 256 << 10, 5 << 20
 	startedAt := time.Unix(1e9, 0)
 	scheduler := NewScheduler(Network)
 	scheduler.Submit(startedAt, &Request{Class: ClassStandby, ByteCount: 1 << 20})
@@ -22,6 +27,13 @@ func TestSenderThatWaitsForAProcessorIsNotLimitedByTheQuantum(t *testing.T) {
 		}
 	}
 	if bytesPerSecond := float64(scheduler.GetUsage(ClassStandby).GrantedBytes) / duration.Seconds(); bytesPerSecond < minBytesPerSecond {
-		t.Errorf("the standby is granted %.0f bytes a second, expected at least %d", bytesPerSecond, minBytesPerSecond)
+		return fmt.Errorf("the standby is granted %.0f bytes a second, expected at least %d", bytesPerSecond, minBytesPerSecond)
 	}
+	return nil
+}
+
+func TestSenderThatWaitsForAProcessorIsNotLimitedByTheQuantum(t *testing.T) {
+	require.NoError(t, checkRateOfIntermittentSender(t, 3*minSuspension))
+	knownbug.ExpectFailure(t, "Jitter or busy machines can delay asynchronous standbys by over a second", "the standby is granted",
+		checkRateOfIntermittentSender(t, minSuspension))
 }
