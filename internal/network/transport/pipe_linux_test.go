@@ -6,18 +6,24 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"golang.org/x/net/proxy"
+	"golang.org/x/time/rate"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
-// pipeBufferBytes is the least that a pipe of the kernel holds.
-const pipeBufferBytes = 4096
+const (
+	// pipeBufferBytes is the least that a pipe of the kernel holds.
+	pipeBufferBytes = 4096
+	// maxQueuedPieces is the capacity of one direction of a connection, like that of the buffers of two sockets.
+	maxQueuedPieces = 512 << 10 / pipeBufferBytes
+)
 
 // pipeNetwork is a listener, and a proxy to it, whose connections work in a synctest bubble. There, a
 // goroutine that waits for a real socket would stop the clock.
@@ -26,6 +32,8 @@ type pipeNetwork struct {
 	accepted chan net.Conn
 	closed   <-chan struct{}
 	cancel   context.CancelFunc
+	// bytesPerSecond limits each direction of each connection.
+	bytesPerSecond rate.Limit
 	// descriptors is the set of the pipes of the kernel.
 	descriptors sync.Map
 	// generation silences the existing connections when it changes.
@@ -33,9 +41,9 @@ type pipeNetwork struct {
 }
 
 // newPipeNetwork registers the proxy scheme of proxyURL for the whole process, so t must not be parallel.
-func newPipeNetwork(t *testing.T) (network *pipeNetwork, proxyURL string) {
+func newPipeNetwork(t *testing.T, bytesPerSecond rate.Limit) (network *pipeNetwork, proxyURL string) {
 	ctx, cancel := context.WithCancel(context.Background())
-	network = &pipeNetwork{t: t, accepted: make(chan net.Conn), closed: ctx.Done(), cancel: cancel}
+	network = &pipeNetwork{t: t, accepted: make(chan net.Conn), closed: ctx.Done(), cancel: cancel, bytesPerSecond: bytesPerSecond}
 	t.Cleanup(network.closeDescriptors)
 	proxy.RegisterDialerType("pipe", func(_ *url.URL, forwarder proxy.Dialer) (proxy.Dialer, error) {
 		return pipeDialer{forwarder.(*proxyForwarder), network}, nil
@@ -75,18 +83,27 @@ func (d pipeDialer) DialContext(context.Context, string, string) (net.Conn, erro
 	}
 	n.dialCount.Add(1)
 	generation := n.generation.Load()
-	forward := func(to io.Writer, from io.Reader) {
-		buffer := make([]byte, pipeBufferBytes)
-		for count, err := from.Read(buffer); err == nil; count, err = from.Read(buffer) {
-			if generation == n.generation.Load() {
-				_, _ = to.Write(buffer[:count])
-			}
-		}
-	}
-	go forward(target, source)
-	go forward(source, target)
+	go n.forwardBytes(target, source, generation)
+	go n.forwardBytes(source, target, generation)
 	d.connection = n.newSocket(dialed)
 	return d.connection, nil
+}
+
+func (n *pipeNetwork) forwardBytes(to io.Writer, from io.Reader, generation int64) {
+	queue := make(chan []byte, maxQueuedPieces)
+	defer close(queue)
+	go func() {
+		limiter := rate.NewLimiter(n.bytesPerSecond, pipeBufferBytes)
+		for piece := range queue {
+			if limiter.WaitN(n.t.Context(), len(piece)) == nil && generation == n.generation.Load() {
+				_, _ = to.Write(piece)
+			}
+		}
+	}()
+	buffer := make([]byte, pipeBufferBytes)
+	for count, err := from.Read(buffer); err == nil; count, err = from.Read(buffer) {
+		queue <- slices.Clone(buffer[:count])
+	}
 }
 
 // pipeSocket is an end of a net.Pipe that a runtimeStream can use.

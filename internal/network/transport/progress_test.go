@@ -42,12 +42,16 @@ func TestExpiredWriteDeadlineEndsOnlyAWriteThatDoesNotAdvance(t *testing.T) {
 		_, err := accepted.Write(make([]byte, 16<<20))
 		written <- err
 	}()
+	var maxDelay time.Duration
 	for step := range 40 {
-		time.Sleep(time.Until(startedAt.Add(time.Duration(step) * timeout / 24)))
+		dueAt := startedAt.Add(time.Duration(step) * timeout / 24)
+		time.Sleep(time.Until(dueAt))
 		_, err := io.CopyN(io.Discard, peer, bytesPerTimeout/24)
 		require.NoError(t, err)
+		maxDelay = max(maxDelay, time.Since(dueAt))
 	}
-	if len(written) > 0 && time.Since(startedAt) < 2*timeout {
+	// After a longer pause of this process, the peer has indeed stopped reading.
+	if len(written) > 0 && maxDelay < timeout/2 {
 		t.Fatalf("the write ended with %v while its peer was reading", <-written)
 	}
 	require.ErrorIs(t, <-written, os.ErrDeadlineExceeded)
