@@ -141,6 +141,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A client returned to an override that it had left](bug-client-returns-to-abandoned-override.md)
 - [Lagging nodes used up the timeout of a read with MinOffset](bug-min-offset-spends-timeout-on-lagging-nodes.md)
 - [Two inputs were accepted and ignored](bug-inputs-that-were-ignored.md)
+- [Witnesses whose disks are all very slow elect no leader](bug-slow-witness-disks-elect-no-leader.md)
 - [A running reader stopped following the members](bug-client-loses-contact.md)
 - [Clocks decided between two overrides at separate sites](bug-clocks-order-separate-overrides.md)
 - [Clones held more connections than documented](bug-clones-exceed-connection-limit.md)

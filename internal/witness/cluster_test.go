@@ -42,6 +42,8 @@ type host struct {
 	backlog []func()
 	// inboundDelay postpones what other witnesses send to this one.
 	inboundDelay time.Duration
+	// flushEnd is when its latest flush ends, before which nothing that it sends leaves.
+	flushEnd time.Time
 
 	disk *vfs.Memory
 	core *Core
@@ -193,6 +195,18 @@ func (c *cluster) resumeHost(name string) {
 	resumed.backlog = nil
 }
 
+// delayFlushes freezes a witness for delay at each flush.
+func (c *cluster) delayFlushes(name string, delay time.Duration) {
+	delayed := c.hosts[name]
+	delayed.disk.SetFault(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSync && !delayed.frozen {
+			delayed.frozen, delayed.flushEnd = true, c.now.Add(delay)
+			c.schedule(delay, func() { c.resumeHost(name) })
+		}
+		return nil
+	})
+}
+
 func (c *cluster) blockLinks(left, right []string) {
 	for _, from := range left {
 		for _, to := range right {
@@ -207,7 +221,7 @@ func (c *cluster) sendControl(from *host, endpoint wire.Endpoint, control *wire.
 	if to == nil || c.blocked[[2]string{from.Name, to.Name}] || c.random.Float64() < c.faultProbability {
 		return
 	}
-	latency := (siteOffsets[from.site] - siteOffsets[to.site]).Abs() + 100*time.Microsecond
+	latency := (siteOffsets[from.site] - siteOffsets[to.site]).Abs() + 100*time.Microsecond + max(0, from.flushEnd.Sub(c.now))
 	if from.core != nil {
 		latency += to.inboundDelay
 	}

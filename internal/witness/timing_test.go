@@ -1,9 +1,11 @@
 package witness
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -63,6 +65,26 @@ func TestProtocolLatency(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWitnessesWithSlowDisksAppointAPrimary(t *testing.T) {
+	t.Parallel()
+	const maxFlushCount = 30
+	failOver := func(flushDelay time.Duration) error {
+		c := newHealthyCluster(t, 1)
+		for _, name := range c.witnesses {
+			c.delayFlushes(name, flushDelay)
+		}
+		previousTerm := c.newest.Term
+		c.killHost(c.findLeader())
+		c.killHost("main-1")
+		if c.runFor(maxFlushCount * flushDelay); c.newest.Term == previousTerm {
+			return fmt.Errorf("no primary was appointed in the time of %d flushes of %s", maxFlushCount, flushDelay)
+		}
+		return nil
+	}
+	require.NoError(t, failOver(time.Second))
+	knownbug.ExpectFailure(t, "Witnesses whose disks are all very slow elect no leader", "no primary was appointed", failOver(5*time.Second))
 }
 
 func TestDetectorNeedNotWaitForTheNextTick(t *testing.T) {
