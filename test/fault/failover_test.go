@@ -2,6 +2,8 @@ package fault
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -29,21 +31,34 @@ func TestPrimaryThatRestartsFromOldImageDoesNotResumeItsTerm(t *testing.T) {
 func TestOnlyALongFreezeOfThePrimaryCausesFailover(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t, newTwoSiteTopology())
-	before := c.GetStatus()
-	c.Must(c.inject.Pause("main-1"))
-	time.Sleep(1500 * time.Millisecond)
-	c.Must(c.inject.Restore("main-1"))
-	c.awaitRecords(recordRate)
-	expectEqual(t, "the term after a short freeze", c.AwaitHealthy().Term, before.Term)
+	var before *admin.Status
+	var earlierFailoverCount int
+	clustertest.WaitUntil(t, func() error {
+		before, earlierFailoverCount = c.AwaitHealthy(), countChanges(c.Cluster, topology.KindFailover)
+		pausedAt := time.Now()
+		c.Must(c.inject.Pause(before.Primary))
+		time.Sleep(1500 * time.Millisecond)
+		c.Must(c.inject.Restore(before.Primary))
+		fetchBody(c.Cluster, http.MethodGet, "https://"+c.FindProcess(before.Primary).Address+"/livez", "")
+		c.awaitRecords(1)
+		freezeDuration := time.Since(pausedAt)
+		c.awaitRecords(recordRate)
+		term := c.AwaitHealthy().Term
+		if term != before.Term && freezeDuration >= before.Configuration.Policy.FailureTimeout {
+			return fmt.Errorf("a stall of the host extended the short freeze to %v, which exceeds failure_timeout", freezeDuration)
+		}
+		expectEqual(t, "the term after a short freeze", term, before.Term)
+		return nil
+	})
 
-	c.Must(c.inject.Pause("main-1"))
+	c.Must(c.inject.Pause(before.Primary))
 	time.Sleep(5 * time.Second)
-	c.awaitReplacement("main-1")
+	c.awaitReplacement(before.Primary)
 	// The woken primary hears of its successor neither from it nor from a witness.
-	c.isolate("main-1")
-	c.Must(c.inject.Restore("main-1"))
+	c.isolate(before.Primary)
+	c.Must(c.inject.Restore(before.Primary))
 	c.awaitRecords(recordRate)
-	expectEqual(t, "the number of failovers", countChanges(c.Cluster, topology.KindFailover), 1)
+	expectEqual(t, "the number of failovers", countChanges(c.Cluster, topology.KindFailover), earlierFailoverCount+1)
 }
 
 func TestFrozenWitnessMajorityCausesNoFailover(t *testing.T) {

@@ -136,6 +136,14 @@ func awaitFinding(c *clustertest.Cluster, code, text string) {
 	})
 }
 
+// awaitFlush waits until the standby name of an idle cluster has flushed the log. An async one serves it sooner.
+func awaitFlush(c *clustertest.Cluster, name string) {
+	c.AwaitStatus(name+" has flushed the log", func(status *admin.Status) bool {
+		heldBytes := status.FindMember(name).HeldBytes
+		return heldBytes != nil && *heldBytes == 0
+	})
+}
+
 // countChanges returns how many epochs of the history are of the given kind.
 func countChanges(c *clustertest.Cluster, kind topology.Kind) (count int) {
 	entries, err := c.GetAdmin().GetHistory(c.NewContext())

@@ -3,7 +3,6 @@ package fault
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
@@ -60,7 +59,7 @@ func TestNewPrimaryChargesEachStandbyWithItsOwnHold(t *testing.T) {
 	c.Must(c.Kill("east-1"))
 	appendBytes(c, writer, 8*historyBytes)
 	c.MustRun("", "read", "--node", "east-2", "--from", "31", "--min-offset", "31")
-	time.Sleep(500 * time.Millisecond) // Its lazy flush.
+	awaitFlush(c, "east-2")
 	c.Must(c.Pause("east-2"))
 	c.MustRun("", "switchover")
 	c.MustRun("", "standby", "remove", "east-1", "--yes")
@@ -78,7 +77,8 @@ func TestNewPrimaryChargesEachStandbyWithItsOwnHold(t *testing.T) {
 func TestStandbyOnASlowLinkKeepsItsLogUntilTheLinkRecovers(t *testing.T) {
 	t.Parallel()
 	description := newTwoSiteTopology()
-	description.Policy.MaxHoldBytes, description.Policy.WANCompression = 4*historyBytes, false
+	// A stall of east-1 for up to maxPause stays within the limit.
+	description.Policy.MaxHoldBytes, description.Policy.WANCompression = int64(maxPause.Seconds())*recordRate*recordBytes, false
 	c := startLoadedCluster(t, description)
 	c.Must(c.SetLink(linkemulator.Link{A: "main", B: "east-2", Shape: linkemulator.Shape{BytesPerSecond: recordRate * recordBytes / 4}}))
 	status := c.AwaitFullStatus("the link of east-2 has failed a test", func(status *admin.Status) bool {

@@ -26,7 +26,7 @@ func (c *cluster) reportViolation(check, format string, arguments ...any) {
 	if !c.violatedChecks[check] {
 		c.violatedChecks[check] = true
 		c.t.Errorf("violation of %q at %s: %s", check, formatNow(), fmt.Sprintf(format, arguments...))
-		c.logf("status:\n%s", c.Run("", "status", "--timeout", "300ms").Stdout)
+		c.logf("status:\n%s", c.Run("", "status", "--timeout", c.getReplyTimeout()).Stdout)
 	}
 }
 
@@ -125,7 +125,7 @@ func (c *cluster) listLost() (lost offsetSet) {
 func (c *cluster) checkVerdict() {
 	c.t.Helper()
 	lost := c.listLost()
-	if c.Run("", "check", "--timeout", "300ms").Status != 0 {
+	if c.Run("", "check", "--timeout", c.getReplyTimeout()).Status != 0 {
 		return
 	}
 	c.countCheck("ok")

@@ -52,6 +52,7 @@ type memberStatus struct {
 	Name                                                        string
 	Role                                                        topology.Role
 	Retiring, Reachable, Connected, Readable, Current, Complete bool
+	HeldBytes                                                   *int64 `json:"held_bytes"`
 }
 
 func (s *status) listMembers() (names []string) {
@@ -131,9 +132,17 @@ func (c *cluster) runJSON(result any, arguments ...string) bool {
 	return json.Unmarshal([]byte(c.Run("", append(arguments, "--json")...).Stdout), result) == nil
 }
 
+// getReplyTimeout returns the --timeout of status and check. It is short only while a paused process makes each call last that long.
+func (c *cluster) getReplyTimeout() string {
+	if slices.ContainsFunc(c.ListProcesses(), func(process devcluster.Process) bool { return process.State == devcluster.StatePaused }) {
+		return "300ms"
+	}
+	return "3s"
+}
+
 func (c *cluster) fetchStatus() (*status, error) {
 	var fetched status
-	if !c.runJSON(&fetched, "status", "--timeout", "300ms") || len(fetched.Members) == 0 {
+	if !c.runJSON(&fetched, "status", "--timeout", c.getReplyTimeout()) || len(fetched.Members) == 0 {
 		return nil, fmt.Errorf("status lists no member: %+v", fetched)
 	}
 	return &fetched, nil

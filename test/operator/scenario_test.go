@@ -50,7 +50,12 @@ func (c *cluster) waitUntilReleased(offset int, names ...string) {
 func (c *cluster) stopWhenFlushed(name string) (undo func()) {
 	c.t.Helper()
 	c.MustRun("", "read", "--node", name, "--count", "1", "--min-offset", fmt.Sprint(c.ledger.getSavedEnd()-1))
-	time.Sleep(500 * time.Millisecond) // An async standby flushes lazily.
+	c.waitUntil(func(s *status) error {
+		if member := s.findMember(name); member.HeldBytes == nil || *member.HeldBytes > 0 { // An async standby flushes lazily.
+			return fmt.Errorf("%s has not flushed the log: %+v", name, member)
+		}
+		return nil
+	})
 	return c.stopProcesses(true, name)
 }
 
