@@ -153,10 +153,15 @@ func (c *Cluster) NewClient() *client.Client {
 	return created
 }
 
-// Run runs an epochlog command against the cluster.
-func (c *Cluster) Run(stdin string, arguments ...string) Result {
+// Run runs an epochlog command against the cluster. verify has no flag for its reply timeout,
+// so it runs again if it has no verdict because the host stalled a replica.
+func (c *Cluster) Run(stdin string, arguments ...string) (result Result) {
 	c.t.Helper()
-	return RunBinary(c.t, c.GetDirectory(), stdin, append([]string{"--context", c.GetContextPath()}, arguments...)...)
+	c.waitForReplies(func() map[string]string {
+		result = RunBinary(c.t, c.GetDirectory(), stdin, append([]string{"--context", c.GetContextPath()}, arguments...)...)
+		return listUnreadReplicas(result)
+	})
+	return result
 }
 
 // MustRun is Run for a command that must succeed. It returns stdout.
@@ -169,10 +174,16 @@ func (c *Cluster) MustRun(stdin string, arguments ...string) string {
 	return result.Stdout
 }
 
-// GetStatus returns the cluster's status.
-func (c *Cluster) GetStatus() *admin.Status {
+// GetStatus returns the cluster's status. It waits for a process that the host has stalled.
+func (c *Cluster) GetStatus() (status *admin.Status) {
 	c.t.Helper()
-	status, err := c.GetAdmin().GetStatus(c.NewContext())
+	var err error
+	c.waitForReplies(func() map[string]string {
+		if status, err = c.GetAdmin().GetStatus(c.NewContext()); err != nil {
+			return nil
+		}
+		return listStatusDetails(status)
+	})
 	c.Must(err)
 	return status
 }
