@@ -33,7 +33,7 @@ const asyncName = "east-1"
 
 func startCluster(t *testing.T) *clustertest.Cluster {
 	layout := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}, {Name: "east", NodeCount: 3, WitnessCount: 2}})
-	layout.Policy.SyncTimeout, layout.Policy.FailureTimeout = time.Minute, time.Minute // A busy machine must cause no epoch.
+	layout.Policy.SyncTimeout, layout.Policy.FailureTimeout = clustertest.NewStableTopology().Policy.SyncTimeout, time.Minute // A busy machine must cause no epoch.
 	return clustertest.Start(t, layout)
 }
 

@@ -39,7 +39,7 @@ type Cluster struct {
 // machine delays it.
 func NewStableTopology() *config.Topology {
 	topology := devcluster.NewSmallTopology()
-	topology.Policy.SyncTimeout = time.Minute
+	topology.Policy.SyncTimeout = 10 * time.Minute // A faster standby replaces one that stalls for 2% of this.
 	return topology
 }
 
