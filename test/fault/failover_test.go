@@ -119,7 +119,9 @@ func TestAnotherCandidateReplacesOneThatIsLost(t *testing.T) {
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
-			c := startLoadedCluster(t, newTopology(newSite("main", 4, 0), newSite("east", 2, 0), newSite("quorum", 0, 3)))
+			description := stabilizeCommitSet(newTopology(newSite("main", 4, 0), newSite("east", 2, 0), newSite("quorum", 0, 3)))
+			description.Policy.FailureTimeout = time.Minute // A failover would end the proposal, if the host prolongs the partition.
+			c := startLoadedCluster(t, description)
 			if scenario.isProposed { // The proposal stays in the network.
 				c.Must(c.inject.AddPartition(linkemulator.Partition{From: []string{"main-1"}, To: []string{"quorum"}, OneWay: true}))
 			} else { // The candidate cannot complete its catch-up.

@@ -1,7 +1,6 @@
 package httpapi_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -59,14 +58,22 @@ func TestHAProxyFollowsFailover(t *testing.T) {
 		t.Helper()
 		clustertest.WaitUntil(t, func() error { return compareBackends(t, client, address, expected) })
 	}
+	// HAProxy closes the connections to a primary whose checks time out, so an append must be repeatable.
+	producer, sequence := callProcess(t, cluster, "main-1", http.MethodPost, "/v1/producers", "").Producer, 0
 	appendThroughProxy := func(content string) {
 		t.Helper()
-		actual, err := sendRequest(cluster.NewContext(), client, http.MethodPost, "https://"+primaryAddress+"/v1/records", "application/octet-stream", strings.NewReader(content))
-		require.NoError(t, errors.Join(err, expectStatus("append "+content, actual, http.StatusOK)))
+		sequence++
+		url := fmt.Sprintf("https://%s/v1/records?producer=%s&sequence=%d", primaryAddress, producer, sequence)
+		clustertest.WaitUntil(t, func() error {
+			actual, err := sendRequest(cluster.NewContext(), client, http.MethodPost, url, "application/octet-stream", strings.NewReader(content))
+			if err == nil {
+				require.NoError(t, expectStatus("append "+content, actual, http.StatusOK))
+			}
+			return err
+		})
 	}
-	probeFirstPrimary := func(expected int) {
-		t.Helper()
-		require.NoError(t, expectStatus("/primary of main-1", callProcess(t, cluster, "main-1", http.MethodGet, "/primary", ""), expected))
+	probeFirstPrimary := func(expected int) error {
+		return expectStatus("/primary of main-1", callProcess(t, cluster, "main-1", http.MethodGet, "/primary", ""), expected)
 	}
 	listOthers := func(excluded ...string) []string {
 		return slices.DeleteFunc([]string{"east-1", "main-1", "main-2", "main-3"}, func(name string) bool { return slices.Contains(excluded, name) })
@@ -74,14 +81,14 @@ func TestHAProxyFollowsFailover(t *testing.T) {
 
 	awaitBackends(primaryAddress, "main-1")
 	awaitBackends(standbyAddress, listOthers("main-1")...)
-	probeFirstPrimary(http.StatusOK)
+	clustertest.WaitUntil(t, func() error { return probeFirstPrimary(http.StatusOK) }) // A stall of a standby delays the confirmation.
 	appendThroughProxy("first")
 
 	// HAProxy still reaches the cut-off primary, which never learns of its successor.
 	cluster.Must(cluster.AddPartition(linkemulator.Partition{From: []string{"main-1"}}))
-	probeFirstPrimary(http.StatusServiceUnavailable)
+	require.NoError(t, probeFirstPrimary(http.StatusServiceUnavailable))
 	second := awaitSuccessor(cluster, "main-1")
-	probeFirstPrimary(http.StatusServiceUnavailable)
+	require.NoError(t, probeFirstPrimary(http.StatusServiceUnavailable))
 	awaitBackends(primaryAddress, second)
 	awaitBackends(standbyAddress, listOthers("main-1", second)...)
 	appendThroughProxy("second")

@@ -153,13 +153,13 @@ func (c *Cluster) NewClient() *client.Client {
 	return created
 }
 
-// Run runs an epochlog command against the cluster. verify has no flag for its reply timeout,
-// so it runs again if it has no verdict because the host stalled a replica.
+// Run runs an epochlog command against the cluster. Most have no flag for the reply timeout,
+// so one that has no result because the host stalled a process runs again.
 func (c *Cluster) Run(stdin string, arguments ...string) (result Result) {
 	c.t.Helper()
 	c.waitForReplies(func() map[string]string {
 		result = RunBinary(c.t, c.GetDirectory(), stdin, append([]string{"--context", c.GetContextPath()}, arguments...)...)
-		return listUnreadReplicas(result)
+		return listCommandDetails(result)
 	})
 	return result
 }

@@ -41,16 +41,24 @@ func listStatusDetails(status *admin.Status) map[string]string {
 	return details
 }
 
-// listUnreadReplicas returns the rows of a verify that has no verdict, by their first column.
-func listUnreadReplicas(result Result) map[string]string {
+// listCommandDetails returns, by process name, why a verify has no verdict, or why a command found no configuration and so did nothing.
+func listCommandDetails(result Result) map[string]string {
 	const exitIncomplete = 4
-	rows := map[string]string{}
-	for row := range strings.Lines(result.Stdout) {
-		if name, _, _ := strings.Cut(row, " "); result.Status == exitIncomplete && strings.Contains(row, "NOT CHECKED") {
-			rows[name] = row
+	details := map[string]string{}
+	if _, groups, found := strings.Cut(result.Stderr, "no process of the cluster reported its status ("); found {
+		for group := range strings.SplitSeq(groups, "; ") {
+			names, detail, _ := strings.Cut(group, ": ")
+			for name := range strings.SplitSeq(names, ", ") {
+				details[name] = detail
+			}
 		}
 	}
-	return rows
+	for row := range strings.Lines(result.Stdout) {
+		if name, _, _ := strings.Cut(row, " "); result.Status == exitIncomplete && strings.Contains(row, "NOT CHECKED") {
+			details[name] = row
+		}
+	}
+	return details
 }
 
 // MustRunWhenReachable is MustRun for a change, and repeats it while it is refused because a status request timed out.
