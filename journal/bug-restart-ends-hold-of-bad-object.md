@@ -12,7 +12,10 @@
 - **Cost:** after a failover or a lost link, the uploader rereads the objects with a stalled read. In an outage the hold lasts until the store returns, `archive release` is run, or a disk is about to fill.
   No format changes: an earlier release ignores that field of this account. The nodes store the ledger about 1 s after a report, and a node without a link can report only through a marker.
 - **Still open:** a new uploader starts a merged range again, so frequent errors prolong the hold: 36 s with 20% of requests failing, and over 213 s with 35%. Passing the progress on needs a new field in the extent, which was not tried.
-- **Also open:** in two cases the next primary has no ledger with the report, and the nodes release the last intact copy. No fix was tried. Each marked test uses a damaged object in a full store, which accepts no marker.
+- **Also open:** in two cases the next primary has no ledger with the report, and the nodes release the last intact copy. Each marked test uses a damaged object in a full store, which accepts no marker.
   - Every node crashes before one has stored the ledger: `sim.TestHoldOfABadObjectSurvivesACrashOfEveryNodeJustAfterItsReport`. With a crash 2 s later, the object is replaced first.
   - `failover --allow-data-loss` appoints a standby that has had no link since before the report: `sim.TestHoldOfABadObjectSurvivesAnOverrideToAStandbyThatMissedItsReport`.
+  - A crash can always precede the first durable record of a fault, so only a reread can close the first case. A prototype made a restarted primary take all archived log for suspect, and passed that marked test.
+    It was not kept: each such restart would download at least every member's window, one object in each pass, and no node would release log meanwhile unless its disk were about to fill.
+  - In the second case the returning members still have the entry, but no message carries it to the primary before their first report allows a release.
 - **Test:** `sim.TestLastCopyOfABadObjectIsHeldAcrossARestartOfEveryNode`, `sim.TestHoldOfABadObjectSurvivesAnOverrideToAnAsyncStandby`, `archiver.TestLogIsHeldUntilItsCheckIfItsReporterIsGone`, `archiver.TestStallOfAnAttachedMemberEndsWithItsRead`, `archive.TestEachObjectOfAMergedSuspectIsChecked`, `archive.TestChecksOfStalledObjectsDelayNoUpload`, and the marked `archive.TestCheckOfAMergedSuspectOutlastsItsUploader`.

@@ -99,9 +99,12 @@ func (k *Keeper) DropPositions() {
 
 // ReleaseLog releases what neither the node's windows nor another holder needs.
 func (k *Keeper) ReleaseLog(r *Replica) {
-	start := k.FindWindowStart(r)
+	start, keepFrom := k.FindWindowStart(r), k.limits.KeepFrom
+	if k.directory != nil { // It may precede the limits that cover its ArchiveHole.
+		keepFrom = min(keepFrom, k.directory.ArchiveHole.GetFirst().Position)
+	}
 	if k.windowFirst = start.Offset; k.limits.Epoch == r.getEpoch() { // A newer epoch may have a further claim.
-		k.log.Release(min(k.limits.KeepFrom, r.Saved.Position, start.Position))
+		k.log.Release(min(keepFrom, r.Saved.Position, start.Position))
 	}
 }
 

@@ -209,3 +209,17 @@ func TestUnflushedLogIsNoCopy(t *testing.T) {
 		t.Errorf("the copy counts for %v, expected offsets 700 to 1019", actual)
 	}
 }
+
+func TestLogCopiedForTheArchiveIsKeptUnderEarlierLimits(t *testing.T) {
+	r, log := newReplica(), &fakeLog{first: 200, end: 1050}
+	k := newKeeper(r, log)
+	k.SetLimits(wire.Limits{Epoch: 5, KeepFrom: 4000, PolicyFrom: 7500})
+	k.SetDirectory(&wire.Directory{Epoch: 5, ArchiveHole: makeRanges(200, 400)})
+	if k.ReleaseLog(r); log.first != 200 {
+		t.Errorf("the log starts at offset %d, expected 200, the start of ArchiveHole", log.first)
+	}
+	k.SetDirectory(&wire.Directory{Epoch: 5})
+	if k.ReleaseLog(r); log.first != 400 {
+		t.Errorf("without an ArchiveHole the log starts at offset %d, expected 400", log.first)
+	}
+}
