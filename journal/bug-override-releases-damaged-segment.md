@@ -7,6 +7,6 @@
   With those accounts, the hold ended when the uploader had skipped the segment, because a node kept a damaged segment only while a reachable holder could repair it.
 - **Fix:** the archive also misses a damaged segment that a silent member has by its account, or that a member without an account may have. A node keeps such a segment for the archive like an intact one.
 - **Rejected:** counting the log after a silent member's account. One long absence would then turn each segment without any intact copy into a hold.
-- **Cost:** that node releases no later log either, and its disk can fill, until the member returns or is removed, or the operator runs `archive release`. `archive.held_bytes` shows the hold.
+- **Cost:** that node releases no later log either, and its disk can fill, until the member returns or is removed, or the operator runs `archive release`. `archive.held_bytes` shows the hold, and the refusal of appends names the remedies.
   A damaged segment that no member can repair is still released, since only an intact one can be archived. No format changes.
 - **Test:** `sim.TestOverrideKeepsADamagedSegmentThatIsNotArchived`, `sim.TestDamagedSegmentIsHeldForTheArchiveWhileItsIntactCopiesAreUnreachable`, `sim.TestHoldOfADamagedSegmentKeepsNoNewStandbyOutOfTheCommitSet`, and the oracle of `retention.TestDecideAgreesWithTheRulesForEachPosition`.

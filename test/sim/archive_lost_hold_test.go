@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,6 +99,16 @@ func TestOverrideKeepsADamagedSegmentThatIsNotArchived(t *testing.T) {
 		c.runFor(5 * time.Second)
 		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
 		c.runFor(2 * time.Second)
+		c.store.faultyUntil = c.now
+	})
+}
+
+func TestRefusalOfAFullDiskNamesTheArchivesHold(t *testing.T) {
+	runScenario(t, useArchive, func(c *scenario) {
+		c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+		getReason := func() string { return c.getPrimaryHost().getNode().getStatus().Primary.Reason }
+		c.waitFor("a disk is full", func() bool { return strings.Contains(getReason(), "full down to its reserve") })
+		c.require(strings.Contains(getReason(), "archive release"), "the refusal is %q, expected it to name `archive release`", getReason())
 		c.store.faultyUntil = c.now
 	})
 }

@@ -124,6 +124,9 @@ func (p *primary) checkSpace() *wire.Error {
 	if p.node.GetConfiguration().LogKind == topology.LogKindPostgres {
 		remedy = "`epochlog standby remove` or `epochlog postgres trim`"
 	}
+	if p.node.getPolicy().Archive.URL != "" {
+		remedy += "; if the log is held for the archive, repair the store, start the member that has the log which it lacks, or run `epochlog archive release`"
+	}
 	return wire.NewError(wire.CodeDiskFull, "the disk of %s is full down to its reserve; free log with %s", name, remedy)
 }
 
