@@ -138,16 +138,14 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [One chunked upload took all memory for large bodies](bug-chunked-upload-takes-all-memory.md)
 - [The client's HTTP requests accepted any server of the cluster](bug-client-http-skips-server-name.md)
 - [A client kept the epoch of an abandoned site that it no longer reached](bug-client-keeps-abandoned-epoch.md)
-- [A client returned to an override that it had left](bug-client-returns-to-abandoned-override.md)
-- [Lagging nodes used up the timeout of a read with MinOffset](bug-min-offset-spends-timeout-on-lagging-nodes.md)
-- [Two inputs were accepted and ignored](bug-inputs-that-were-ignored.md)
-- [Witnesses whose disks are all very slow elect no leader](bug-slow-witness-disks-elect-no-leader.md)
 - [A running reader stopped following the members](bug-client-loses-contact.md)
+- [A client returned to an override that it had left](bug-client-returns-to-abandoned-override.md)
 - [Clocks decided between two overrides at separate sites](bug-clocks-order-separate-overrides.md)
 - [Clones held more connections than documented](bug-clones-exceed-connection-limit.md)
 - [A large commit inflated the measured capacity](bug-commit-confirms-its-own-bytes.md)
 - [Commits waited behind a frame of the lowest standby class](bug-commits-wait-behind-a-paced-frame.md)
 - [The committer could block in `statx`](bug-committer-calls-statx.md)
+- [A restored cluster was complete before it had copied its ancestor's older log](bug-complete-before-older-log-is-copied.md)
 - [A complete recovery without `wal_keep_size` was refused](bug-complete-recovery-cannot-prove.md)
 - [A corrected default hid the connections that still had it](bug-connection-keeps-async-default.md)
 - [A stored append matched ErrRefused](bug-context-cause-matches-as-outcome.md)
@@ -162,21 +160,25 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [One flipped bit made a whole segment `released`](bug-damaged-last-copy-is-released.md)
 - [Damage to unsaved log disqualified the only log with every saved record](bug-damaged-log-is-skipped-whole.md)
 - [The primary understated a standby's lag by the delay of its acknowledgement](bug-delayed-ack-hides-lag.md)
+- [A deleted suspect marker made a damaged object count as intact](bug-deleted-marker-ends-failure.md)
 - [A moment without free file descriptors could stop a node](bug-descriptor-shortage.md)
 - [A detached receiver's outdated exception makes the fence refuse (open)](bug-detached-receiver-keeps-corrected-exception.md)
 - [`disk_filling` alternated with OK](bug-disk-forecast-alternates.md)
 - [The disk of a remote standby is blamed for its distance (open)](bug-distance-is-blamed-on-the-disk.md)
 - [The doublewrite file could keep a small volume full](bug-doublewrite-growth.md)
+- [A dropped or renamed role hid connections with an asynchronous default](bug-dropped-or-renamed-role-hides-connections.md)
 - [The scan for damage accepted a batch inside a record](bug-embedded-batch.md)
 - [A member with an emptied disk counted as an intact copy beside a damaged log](bug-emptied-disk-replaces-damaged-log.md)
 - [A restarted node took an emptied store for the wrong one](bug-emptied-store-refused.md)
 - [`status` advised retiring a node that needed only a current list of witnesses](bug-empty-node-gets-wrong-advice.md)
 - [An equal checkpoint admitted a diverged copy (partly open)](bug-equal-checkpoint-admits-copy.md)
 - [An exception ended before the log had its commits](bug-exception-ends-before-catch-up.md)
+- [A new receiver forgot the exceptions beyond the limit](bug-excess-exceptions-are-forgotten.md)
 - [One expired node certificate failed appends while the other nodes were down](bug-expired-node-fails-appends.md)
 - [`verify` missed the hole after an ancestor's objects](bug-expiry-after-an-ancestor.md)
 - [Expired objects were taken for lost, and lost ones for expired](bug-expiry-and-loss-confused.md)
 - [`check` ignored the expiry of a certificate's issuers](bug-expiry-ignores-issuers.md)
+- [A store that refused writes hid a deleted object](bug-failing-writes-hide-deleted-object.md)
 - [A failover of the log voided a fence without `--dsn`](bug-failover-voids-fence.md)
 - [The fence's own check cleared exceptions, or stored a false one](bug-fence-clears-exceptions.md)
 - [A fence without `--dsn` compared its host's clock with the server's](bug-fence-compares-two-clocks.md)
@@ -191,6 +193,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A following read by time returned earlier records](bug-follower-by-time-starts-early.md)
 - [A follower stayed on a deposed primary](bug-follower-stays-on-deposed-primary.md)
 - [A forced term forgot the saved offset](bug-forced-term-forgets-the-saved-offset.md)
+- [`check` was critical for a slow standby whose hold the archive takes](bug-forecast-for-a-slow-standby-with-an-archive.md)
 - [`check` was critical for a hold that was in the archive](bug-forecast-for-an-archived-hold.md)
 - [`status` did not name the full disk of an appointee](bug-full-disk-of-appointee.md)
 - [A full volume hung writes, stopped every read, or stopped a start](bug-full-volume.md)
@@ -208,6 +211,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A node on a full volume could not store an epoch, and nothing said so](bug-identity-on-full-volume.md)
 - [An ineligible primary stayed after `sync_standbys` became 0](bug-ineligible-primary-loses-its-successor.md)
 - [A node with `sync_eligible = false` was the primary](bug-ineligible-primary.md)
+- [Two inputs were accepted and ignored](bug-inputs-that-were-ignored.md)
 - [`inspect` skipped detached log](bug-inspect-skips-detached-log.md)
 - [The journal's replay ended before an acknowledged record](bug-journal-generation-reused.md)
 - [The kvstore example changed invalid UTF-8](bug-kvstore-invalid-utf8.md)
@@ -224,14 +228,17 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Pending connections crashed a primary with a low file limit](bug-low-file-limit.md)
 - [A lowered record limit refused valid appends](bug-lowered-record-limit.md)
 - [A bad sector was never repaired, and kept the node from starting](bug-medium-error.md)
+- [Lagging nodes used up the timeout of a read with MinOffset](bug-min-offset-spends-timeout-on-lagging-nodes.md)
 - [Three misleading reports of lost or cold log](bug-misleading-archive-reports.md)
 - [A rolling upgrade could stop an attached database](bug-mixed-releases-stop-the-database.md)
 - [A first primary that had stored nothing counts as emptied (open)](bug-new-node-counts-as-emptied.md)
+- [A name that is not UTF-8 lost its exception with a new receiver](bug-non-utf8-name-loses-its-exception.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bug-object-read-error-taken-for-outage.md)
 - [An exception that the receiver had read was not stored](bug-observed-exception-is-not-stored.md)
 - [An old loss excused a new one](bug-old-loss-excuses-a-new-one.md)
 - [`restore-wal` misjudged a target without a manifest](bug-old-target-without-manifest.md)
 - [An older copy of a disk replaced a damaged log](bug-older-disk-replaces-damaged-log.md)
+- [A stall of 1 s failed a command that changes the cluster](bug-one-stall-fails-a-change.md)
 - [A catalog lock can delay commits after an outage of the log (open)](bug-outage-check-waits-for-catalog-lock.md)
 - [An outdated witness hid that a disk was emptied](bug-outdated-witness-hides-emptied-disk.md)
 - [An overridden primary replaced a deleted archive identity](bug-overridden-primary-replaces-archive-identity.md)
@@ -243,12 +250,13 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The plan of an override omitted its second step](bug-override-plan-omits-appointment.md)
 - [The plan of an override named offsets as missing that it kept](bug-override-plan-omits-its-appointee.md)
 - [An override preferred an empty log to one of a lost term](bug-override-prefers-an-empty-log.md)
-- [An override releases a damaged segment that is not archived (open)](bug-override-releases-damaged-segment.md)
+- [A node released a damaged segment that was not archived](bug-override-releases-damaged-segment.md)
 - [An override kept losses at positions that it reused](bug-override-reuses-lost-positions.md)
 - [One flipped bit made an override give up intact records](bug-override-skips-damaged-log.md)
 - [After an override, a lagging standby served no reads](bug-override-stops-reads-of-a-lagging-standby.md)
 - [An override failed, or ended early, if a process was late](bug-override-takes-late-for-lost.md)
 - [Damage that a flush had overwritten was recorded as lost history](bug-overwritten-damage-is-recorded-as-loss.md)
+- [A partial copy was appointed after every disk of the commit set was emptied](bug-partial-copy-replaces-emptied-commit-set.md)
 - [A partitioned witness revoked a certificate in use](bug-partitioned-witness-revokes-certificate-in-use.md)
 - [A restart cut off a last flush that ended in zeros](bug-patch-ending-in-zeros-is-dropped.md)
 - [Password file lines that name a database were ignored](bug-pgpass-database-ignored.md)
@@ -277,6 +285,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The receiver never resumed over a slow, buffered link](bug-reattach-times-out-while-draining.md)
 - [The receiver needed the log's oldest record](bug-receiver-needs-oldest-record.md)
 - [The receiver's setup could fail forever](bug-receiver-setup-timeout.md)
+- [Receivers with different roles count as duplicate standbys (open)](bug-receivers-with-different-roles.md)
 - [A `max_record_bytes` below 128 KiB stopped every COMMIT](bug-record-limit-stops-commits.md)
 - [A rejected certificate waited for a silent node](bug-rejection-waits-for-silent-node.md)
 - [Covered log was called released while the node released it](bug-released-before-the-view.md)
@@ -293,7 +302,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A repeated request ID hid a different change](bug-request-id-hides-other-arguments.md)
 - [Log that a restart brought back was called released](bug-restart-brings-back-released-log.md)
 - [A restart or a lost link ended the hold of a bad archived object](bug-restart-ends-hold-of-bad-object.md)
-- [A lagging standby skips its held log after a restart of all nodes (open)](bug-restarted-holder-reports-no-log.md)
+- [A lagging standby skipped its held log after a restart of all nodes](bug-restarted-holder-reports-no-log.md)
 - [Restarted witnesses wait for half of the data nodes (open)](bug-restarted-witnesses-wait-for-nodes.md)
 - [A restored cluster adopted an empty mount point](bug-restore-adopted-empty-store.md)
 - [The steps after a restore left its commits waiting](bug-restore-advice.md)
@@ -344,6 +353,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A reader left a node with a slow store after each object](bug-slow-store-read-restarts.md)
 - [A slow store served no read, whatever its timeout](bug-slow-store-serves-no-read.md)
 - [Slow uploads stopped other writers](bug-slow-uploads-stall-other-writers.md)
+- [Witnesses whose disks are all very slow elect no leader (open)](bug-slow-witness-disks-elect-no-leader.md)
 - [A snapshot of the database's disk displaced the database](bug-snapshot-displaces-database.md)
 - [A spare's remembered alias admitted a disk snapshot](bug-spare-alias-admits-snapshot.md)
 - [A spare's report ended the fence's wait for another receiver](bug-spare-reports-before-the-exception.md)
@@ -366,6 +376,8 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The test of stripes failed on a busy machine](bug-stripe-test-leaves-its-link-idle.md)
 - [A healthy striped link timed out](bug-stripe-timeout-counts-idle-time.md)
 - [A subscription's commits bypassed the log unnoticed](bug-subscription-bypasses-log.md)
+- [A subscription's worker kept a corrected synchronous_commit](bug-subscription-worker-keeps-async-commit.md)
+- [A suspend of the primary's machine starved its asynchronous standbys](bug-suspend-starves-async-standbys.md)
 - [An overloaded cluster cancels a switchover (open)](bug-switchover-canceled-under-overload.md)
 - [A switchover made a running standby detach its log](bug-switchover-detaches-late-standby.md)
 - [A tail reader was throttled when only processors were short](bug-tail-reader-loses-its-credit.md)
@@ -383,17 +395,21 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence missed an exception that a restarted receiver had read](bug-unconfirmed-exception-loses-race-with-fence.md)
 - [One file that could not be written or deleted stopped all deletion](bug-undeletable-file.md)
 - [Unflushed log counted as a copy](bug-unflushed-log-counts-as-a-copy.md)
+- [Unit tests failed on a slow or paused machine](bug-unit-tests-depend-on-host-speed.md)
 - [A server without any proof could continue the log](bug-unproven-server-attaches.md)
 - [An unreadable gap record was a permanent loss](bug-unreadable-gap-record.md)
 - [An upgrade dropped a hold that was in the archive](bug-upgrade-drops-an-archived-hold.md)
 - [A node that is upgraded on a full volume serves no read (open)](bug-upgrade-on-a-full-volume-serves-no-read.md)
 - [After the upgrade, a returning site undid an override of 12a52cf](bug-upgrade-undoes-an-override.md)
+- [An uploader released log that it had just copied for the archive](bug-uploader-releases-copied-hole.md)
+- [`verify` called a truncated archive intact before an uploader had reported](bug-verify-before-the-first-listing.md)
+- [`verify` called an archive intact whose last objects were deleted](bug-verify-misses-last-objects.md)
 - [`verify` could take one member's digests for another's](bug-verify-reads-another-member.md)
 - [`verify` read nothing of a detached log](bug-verify-skips-detached-log.md)
 - [A fence that waited did not check the old primary again](bug-waiting-fence-ignores-later-report.md)
 - [Appends waited over 200 ms on a host that was short of processor time](bug-waits-over-200-ms-on-a-busy-host.md)
 - [A node quarantined its whole log on weak evidence](bug-whole-log-quarantined.md)
-- [A window change stops a standby's release of log while another needs a resync (open)](bug-window-change-pins-absent-log.md)
+- [A window change stopped a standby's release of log while another needed a resync](bug-window-change-pins-absent-log.md)
 - [The fence accepted an exception that the operator had withdrawn](bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bug-witness-exits-with-zero.md)
 - [A zero-padded offset was read as octal](bug-zero-padded-offset.md)
