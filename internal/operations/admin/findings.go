@@ -76,8 +76,7 @@ func (l *findingList) diagnoseWrites(status *Status) {
 	case status.primary.HasConflict:
 		l.add(SeverityCritical, "not_writable", "", "writes wait for the primary %s: %s", status.Primary, status.Reason)
 	case status.primary.FreeBytes <= 0:
-		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status),
-			"writes wait for free space on the primary %s", status.Primary)
+		l.addDiskFull(status, status.primary, "writes wait for free space on the primary "+status.Primary)
 	case isPrimaryIsolated(status) && hasRecentStandby(status):
 		l.add(SeverityCritical, "not_writable", "",
 			"writes wait for the primary %s to connect to its standbys, which takes a moment after a failover", status.Primary)

@@ -134,8 +134,21 @@ func (l *findingList) diagnoseDisk(status *Status, member *MemberStatus) {
 		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damaged history, which it replaces if another holder has that", member.Name)
 	}
 	if *member.FreeBytes <= 0 && member.Role != topology.RolePrimary {
-		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status), "%s has no free space above its reserve", member.Name)
+		l.addDiskFull(status, member.node, member.Name+" has no free space above its reserve")
 	}
+}
+
+// addDiskFull names the archive's hold if that is most of the log of node and starts before its windows, since no shorter window frees it.
+func (l *findingList) addDiskFull(status *Status, node *wire.NodeStatus, message string) {
+	command := suggestSpaceCommand(status)
+	if archive := status.getArchiveView(); archive != nil && archive.HeldBytes > getRetainedBytes(node)/2 {
+		windowStart := min(node.Copy.PolicyStart.Position, node.Copy.OwnStart.Position, status.primary.Report.Saved.Position)
+		if archive.HeldBytes > int64(status.primary.Report.Saved.Position-windowStart) {
+			command = "epochlog archive release"
+			message += "; " + units.FormatBytes(archive.HeldBytes) + " is held for the archive: repair the store, or start any unreachable member, which may have log that the archive lacks; otherwise accept a gap"
+		}
+	}
+	l.add(SeverityCritical, "disk_full", command, "%s", message)
 }
 
 // suggestSpaceCommand names the command that frees the most log: the removal of
