@@ -32,6 +32,7 @@ func TestSlowRepliesOfAllProcessesDoNotFailTheSearchForAWitness(t *testing.T) {
 		}
 		_, err := cluster.newClient("main-1", "witness-1").GetConfiguration(t.Context())
 		expectEqual(t, "error with slow processes", nil, err)
+		synctest.Wait() // Requests that GetConfiguration has abandoned still read isFrozen.
 
 		for _, process := range cluster.processes {
 			process.isFrozen = true
