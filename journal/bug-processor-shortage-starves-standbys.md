@@ -34,6 +34,9 @@ of 16 KiB each. No request waited in the scheduler for most of the time. The sim
 
 **Fix.** While suspensions recur, a network grant has 5 ms of the capacity instead of 0.25 ms. The longest lag was then 0.2 to 2.3 s in 9 runs.
 
+The same tester found a growing lag at 20 MB/s with synchronous standbys at a round trip of 4 ms and 2 ms of jitter, with the whole cluster on a few cores. It was 11 and 16 s after 21 s before the fix,
+and at most 2.4 s with it, in 4 runs. Its cause was not traced, and a host without suspensions, where the fix has no effect, was not tried.
+
 **Cost.** On a starved primary whose interface is also full, a commit can wait behind one such grant, of at most 512 KiB. The standbys' log also takes more of that primary's processor time.
 
 **Still open.** The scheduler sees a suspension only while a request waits, and only from 5 ms. Between detections the grants are small again, so nothing bounds the lag under shorter time slices.
