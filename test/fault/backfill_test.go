@@ -55,7 +55,7 @@ func TestEveryNodeIsReplacedWithKillsBetween(t *testing.T) {
 
 func TestLongWindowIsHandedToAReplacement(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, newTopology(newSite("main", 3, 2), newSite("east", 1, 1)))
+	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 2), newSite("east", 1, 1))))
 	c.MustRun("", "standby", "set", "east-1", "history", "30d", "--yes")
 	writer := c.NewClient()
 	appendBytes(c, writer, 12<<20)

@@ -11,7 +11,7 @@ import (
 
 func TestRoutineChangesKeepTheLastCopyOfHistory(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, newTwoSiteTopology())
+	c := clustertest.Start(t, stabilizeCommitSet(newTwoSiteTopology()))
 	c.MustRun("", "standby", "set", "east-2", "history", "30d", "--yes")
 	writer := c.NewClient()
 	appendBytes(c, writer, 24*(128<<10))
@@ -52,7 +52,7 @@ func TestRoutineChangesKeepTheLastCopyOfHistory(t *testing.T) {
 
 func TestNewPrimaryChargesEachStandbyWithItsOwnHold(t *testing.T) {
 	t.Parallel()
-	description := newTwoSiteTopology()
+	description := stabilizeCommitSet(newTwoSiteTopology())
 	description.Policy.MaxHoldBytes = 10 * historyBytes
 	c := clustertest.Start(t, description)
 	writer := c.NewClient()

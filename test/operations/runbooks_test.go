@@ -50,6 +50,8 @@ func TestRunbooks(t *testing.T) {
 			fmt.Fprintf(&records, "%s %d\n", title, index)
 		}
 		firstOffset, _, _ := strings.Cut(cluster.MustRun(records.String(), "append"), "\n")
+		status := cluster.AwaitHealthy()
+		cluster.AwaitLocalCommitSet(status.FindMember(status.Primary).Site) // The runbooks name the roles of the nodes.
 		awaitReplication(cluster)
 
 		started := time.Now()

@@ -58,12 +58,12 @@ func StartWithExecutable(t testing.TB, topology *config.Topology, executable str
 	}
 	topology.Policy.SegmentBytes = min(topology.Policy.SegmentBytes, SegmentBytes)
 	cluster := open(t, devcluster.Options{Directory: t.TempDir(), Executable: executable, Topology: topology})
-	cluster.awaitLocalCommitSet(topology.Nodes[0].Site)
+	cluster.AwaitLocalCommitSet(topology.Nodes[0].Site)
 	return cluster
 }
 
-// awaitLocalCommitSet waits for the end of a remote stand-in for a node that was late to start.
-func (c *Cluster) awaitLocalCommitSet(site string) {
+// AwaitLocalCommitSet waits for the end of a remote stand-in for a node of site that was late to start, or has stalled.
+func (c *Cluster) AwaitLocalCommitSet(site string) {
 	c.t.Helper()
 	c.AwaitStatus("the commit set is in the site "+site, func(status *admin.Status) bool {
 		var hasRemoteMember, hasLocalSpare bool
