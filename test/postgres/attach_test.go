@@ -225,7 +225,10 @@ func TestPostgresSmartShutdownOutlastsAStalledLog(t *testing.T) {
 	for _, mode := range []string{"receive", "attach"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, nil)
+			// failure_timeout is the attached receiver's wal_sender_timeout. A stall of the host must not end the one connection that the server still serves.
+			description := devcluster.NewSmallTopology()
+			description.Policy.FailureTimeout = 4 * time.Second
+			f := newFixture(t, description)
 			var primary *server
 			var receiver *process
 			if mode == "attach" {
@@ -240,12 +243,14 @@ func TestPostgresSmartShutdownOutlastsAStalledLog(t *testing.T) {
 			if mode == "attach" {
 				receiver = &process{t: t, command: new(exec.Cmd), logPath: f.cluster.GetLogPath(status.Primary)}
 			}
+			countFailures := func() int { return strings.Count(receiver.readLog(), "not streaming; retrying") }
+			previousCount := countFailures()
 			f.cluster.Must(f.cluster.Pause(standbyNames...))
 			commit := primary.startCommit("INSERT INTO commits VALUES (2)")
 			require.NoError(t, primary.command.Process.Signal(syscall.SIGTERM))
 			primary.awaitOutput("received smart shutdown request")
-			// The timeouts of the pending append and of the query for the log's end expire at about the same time.
-			receiver.awaitOutput("the log has saved no WAL", "the log has not confirmed its end")
+			// The cause is whichever comes first: the timeout of the pending append or of the query for the log's end, or the log's refusal.
+			require.WaitUntil(t, clustertest.Timeout, "the receiver ends its stream", func() bool { return countFailures() > previousCount })
 
 			f.cluster.Must(f.cluster.Resume(standbyNames...))
 			primary.awaitExit()

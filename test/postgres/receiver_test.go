@@ -3,7 +3,6 @@ package postgres
 import (
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,17 +13,17 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
-// awaitOutput waits until the process has printed any of texts.
-func (p *process) awaitOutput(texts ...string) {
+// awaitOutput waits until the process has printed text.
+func (p *process) awaitOutput(text string) {
 	p.t.Helper()
 	clustertest.WaitUntil(p.t, func() error {
-		hasExited, output := p.hasExited(), p.readLog()
-		if slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(output, text) }) {
+		hasExited := p.hasExited()
+		if strings.Contains(p.readLog(), text) {
 			return nil
 		} else if hasExited {
-			p.t.Fatalf("%q exited without printing %q", p.command.Args, texts)
+			p.t.Fatalf("%q exited without printing %q", p.command.Args, text)
 		}
-		return fmt.Errorf("%q has not printed %q", p.command.Args, texts)
+		return fmt.Errorf("%q has not printed %q", p.command.Args, text)
 	})
 }
 
