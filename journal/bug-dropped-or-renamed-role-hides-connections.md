@@ -9,6 +9,9 @@
 **Fix.** The queries select by `usesysid`. A backend of a dropped role counts for every role's default, also on a standby. A listed PID counts until it ends.
 The receiver remembers the OID of each default's role during a stream. Without that OID, all backends count if no role has the name.
 
+**Failed attempt.** The first query of the OIDs sorted by `length(rolname)`. A tester showed that this fails every check if an unrelated role was created in a database with another encoding.
+It now uses `octet_length`, and a name that cannot be converted only leaves the OIDs unknown (`TestPostgresUnrelatedRoleWithAnInvalidNameFailsNoCheck`).
+
 **Still open.** The log stores only names, since an OID would need a new record version. So a rename of the role or database hides a standby's connections. It also hides the primary's if another role takes the name, and the receiver then attaches anew.
 Counting all of a standby's connections for a missing role would refuse fences long after a harmless `DROP ROLE`, because the log keeps each corrected default.
 

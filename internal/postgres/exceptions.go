@@ -209,8 +209,11 @@ func (s *server) readRoleOIDs(ctx context.Context, names []string) (map[string]s
 	if !slices.ContainsFunc(names, isDefaultName) {
 		return roleOIDs, nil
 	}
-	// A role's name can contain "@", so the longest match wins.
-	rows, err := s.queryRows(ctx, "SELECT rolname, oid FROM pg_catalog.pg_roles ORDER BY pg_catalog.length(rolname)")
+	// A role's name can contain "@", so the longest match wins. length() would fail for a name in another database's encoding.
+	rows, err := s.queryRows(ctx, "SELECT rolname, oid FROM pg_catalog.pg_roles ORDER BY pg_catalog.octet_length(rolname::text)")
+	if hasSQLState(err, classDataException) { // A name cannot be converted to client_encoding. Without OIDs, all backends count.
+		return roleOIDs, nil
+	}
 	for _, row := range rows {
 		for _, name := range names {
 			if isDefaultOfRole(name, string(row[0])) {

@@ -46,6 +46,7 @@ const (
 // SQLSTATE codes and classes.
 const (
 	stateUndefinedFile         = "58P01"
+	classDataException         = "22"
 	classInvalidAuthorization  = "28"
 	stateInsufficientPrivilege = "42501"
 	stateFeatureNotSupported   = "0A000"

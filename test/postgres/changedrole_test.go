@@ -3,6 +3,7 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -130,4 +131,22 @@ func TestPostgresNewReceiverKeepsTheDefaultsBeyondTheLimitOfExceptions(t *testin
 	f.awaitCheck(2, fmt.Sprintf("for role:ALL, 1 connections may keep the earlier default of synchronous_commit until they reconnect (PID %d)", conn.PgConn().PID()))
 	require.NoError(t, conn.Close(t.Context()))
 	f.awaitDatabase("synchronous", isSynchronous)
+}
+
+func TestPostgresUnrelatedRoleWithAnInvalidNameFailsNoCheck(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments, "--encoding=UTF8", "--locale=C")
+	primary := f.startServer("primary", synchronousSetting).awaitWritable()
+	receiver := f.startReceiver(primary)
+	primary.execute("CREATE DATABASE legacy ENCODING 'LATIN1' TEMPLATE template0")
+	_, err := primary.openSession("postgres dbname=legacy").Exec(t.Context(), "CREATE ROLE andr\xe9")
+	require.NoError(t, err)
+	for _, encoding := range []string{"UTF8", "WIN1252"} {
+		receiver.stop(syscall.SIGTERM)
+		receiver = f.startReceiver(&server{dsn: primary.dsn + " client_encoding=" + encoding}, "--async-timeout", "1s")
+		role := "loader_" + strings.ToLower(encoding)
+		primary.execute("CREATE ROLE "+role, "ALTER ROLE "+role+" SET synchronous_commit = off")
+		f.awaitCheck(2, "for role:"+role+", synchronous_commit is off")
+	}
 }
