@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -292,16 +291,12 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, attempt *rea
 	if request := r.buildRequest(); request.MinOffset != nil || request.From != nil {
 		r.stream.offsetWait = minOffsetWait
 	}
-	if r.options.MinOffset == nil || r.hasStarted || attempt.deadline.IsZero() || attempt.roundCount > 1 || len(attempt.remaining) == 0 {
-		return r.sendRequest(ctx, attempt)
+	// Once a node has refused for its lag, which explains a timeout, the others share the rest of Timeout: one may have the offset.
+	if r.options.MinOffset != nil && errors.Is(attempt.refusal, ErrLagging) && !attempt.deadline.IsZero() && len(attempt.remaining) > 0 {
+		share := time.Until(attempt.deadline) / time.Duration(len(attempt.remaining)+1)
+		r.stream.offsetWait = min(max(share-timeout, 0), minOffsetWait)
 	}
-	// The nodes that are still to be asked get an equal share of Timeout, since one of them may have the offset.
-	share := time.Until(attempt.deadline) / time.Duration(len(attempt.remaining)+1)
-	r.stream.offsetWait = min(max(share-timeout, 0), minOffsetWait)
-	if err = r.sendRequest(ctx, attempt); errors.Is(err, os.ErrDeadlineExceeded) && r.workDuration == 0 {
-		return fmt.Errorf("no answer while it may be waiting for offset %d: %w", *r.options.MinOffset, err)
-	}
-	return err
+	return r.sendRequest(ctx, attempt)
 }
 
 func (r *Reader) sendRequest(ctx context.Context, attempt *readAttempt) error {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -236,9 +237,33 @@ func TestStreamFromASlowStoreKeepsItsStallTimeout(t *testing.T) {
 func TestLaggingNodeLeavesTimeForTheOthersToServeMinOffset(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t)
-	f.nodes[0].answerReads(func(fakeRead) {})
-	for _, node := range f.nodes[1:] {
-		node.answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
-	}
+	f.nodes[0].answerReads(func(read fakeRead) { read.send(wire.NewError(wire.CodeLagging, "it lacks the offset")) })
+	f.nodes[1].answerReads(func(fakeRead) {})
+	f.nodes[2].answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
 	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Follow: true, Count: 1, MinOffset: new(Offset(0)), Timeout: minOffsetWait + minReadTimeout}), io.EOF, "a")
+}
+
+func TestShortTimeoutReachesTheNodeThatHasMinOffset(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	f.nodes[0].answerReads(func(fakeRead) {})
+	f.nodes[1].answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
+	err := (<-startRead(t, f.newClient(), ReadOptions{Follow: true, Count: 1, MinOffset: new(Offset(0)), Timeout: 3 * time.Second})).err
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	knownbug.AllowFailure(t, "One lagging node can use up a short timeout of a read", "no node served the read", err)
+}
+
+func TestMinOffsetThatNoNodeHasIsLaggingAtTheTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	const timeout = minOffsetWait + minReadTimeout
+	for _, node := range f.nodes {
+		node.answerReads(func(read fakeRead) {
+			time.Sleep(timeout * 2 / 5) // More than an equal share.
+			_ = wire.WriteMessage(read.conn, wire.NewError(wire.CodeLagging, "it lacks the offset"))
+		})
+	}
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Follow: true, MinOffset: new(Offset(0)), Timeout: timeout}), ErrLagging)
 }

@@ -164,6 +164,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A moment without free file descriptors could stop a node](bug-descriptor-shortage.md)
 - [A detached receiver's outdated exception makes the fence refuse (open)](bug-detached-receiver-keeps-corrected-exception.md)
 - [`disk_filling` alternated with OK](bug-disk-forecast-alternates.md)
+- [`disk_full` named a command that frees nothing](bug-disk-full-omits-the-archives-hold.md)
 - [The disk of a remote standby is blamed for its distance (open)](bug-distance-is-blamed-on-the-disk.md)
 - [The doublewrite file could keep a small volume full](bug-doublewrite-growth.md)
 - [A dropped or renamed role hid connections with an asynchronous default](bug-dropped-or-renamed-role-hides-connections.md)
@@ -228,7 +229,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Pending connections crashed a primary with a low file limit](bug-low-file-limit.md)
 - [A lowered record limit refused valid appends](bug-lowered-record-limit.md)
 - [A bad sector was never repaired, and kept the node from starting](bug-medium-error.md)
-- [Lagging nodes used up the timeout of a read with MinOffset](bug-min-offset-spends-timeout-on-lagging-nodes.md)
+- [Lagging nodes used up the timeout of a read with MinOffset (partly open)](bug-min-offset-spends-timeout-on-lagging-nodes.md)
 - [Three misleading reports of lost or cold log](bug-misleading-archive-reports.md)
 - [A rolling upgrade could stop an attached database](bug-mixed-releases-stop-the-database.md)
 - [A first primary that had stored nothing counts as emptied (open)](bug-new-node-counts-as-emptied.md)
