@@ -23,7 +23,7 @@ during the shortage, they add up to 340 ms for about a second, against 280 ms be
 **Test.** `TestShortageOfProcessorTimeOnThePrimaryHoldsNoStandbyBack`: the longest lag is 0.4 s instead of a growing 4 to 5 s, and with the whole commit set starved at most 1.7 s in 200 seeds, and 2.1 s in one more.
 `TestPrimaryThatIsShortOfProcessorTimeDoesNotFloodAFullInterface` guards the commits.
 
-## One small grant for each time slice
+## One small grant for each time slice (open)
 
 **Found by** a model tester of the core, with the primary on one core beside two busy loops, at 15 MB/s.
 
@@ -32,13 +32,9 @@ during the shortage, they add up to 340 ms for about a second, against 280 ms be
 **Cause.** A link has one grant at a time, which passes through the committer and the sender's goroutine. Each step waited for a time slice, so a link used at most 140 grants a second,
 of 16 KiB each. No request waited in the scheduler for most of the time. The simulator does not model those steps.
 
-**Fix.** While suspensions recur, a network grant has 5 ms of the capacity instead of 0.25 ms. The longest lag was then 0.2 to 2.3 s in 9 runs.
+The same tester saw the lag grow by 0.6 s each second at 20 MB/s with a round trip of 4 ms and 2 ms of jitter to both synchronous standbys, on three cores. That was not traced.
 
-The same tester found a growing lag at 20 MB/s with synchronous standbys at a round trip of 4 ms and 2 ms of jitter, with the whole cluster on a few cores. It was 11 and 16 s after 21 s before the fix,
-and at most 2.4 s with it, in 4 runs. Its cause was not traced, and a host without suspensions, where the fix has no effect, was not tried.
+**Failed attempt.** While suspensions recurred, a network grant had 5 ms of the capacity instead of 0.25 ms. The longest lag was then 0.2 to 2.3 s in 9 runs, and the case with jitter passed too.
+But on a full interface of 200 Mbit/s, with the primary paused for 12 ms in every 200, another tester measured commits of 163 to 725 ms against 40 to 173 ms, in seven runs each. That is worse than the lag, so it was undone.
 
-**Cost.** On a starved primary whose interface is also full, a commit can wait behind one such grant, of at most 512 KiB. The standbys' log also takes more of that primary's processor time.
-
-**Still open.** The scheduler sees a suspension only while a request waits, and only from 5 ms. Between detections the grants are small again, so nothing bounds the lag under shorter time slices.
-
-**Test.** `traffic.TestSenderThatWaitsForAProcessorIsNotLimitedByTheQuantum`, whose case with short time slices is marked.
+**Test.** `traffic.TestSenderThatWaitsForAProcessorIsNotLimitedByTheQuantum`, expected to fail.

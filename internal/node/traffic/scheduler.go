@@ -221,11 +221,7 @@ func (s *Scheduler) getQuantum(now time.Time) int {
 	default:
 		return s.profile.maxQuantumBytes
 	}
-	duration := quantumTime
-	if s.profile == Network && s.shortage.isActive(now) {
-		duration = minSuspension // A link has one grant at a time, and waits for a processor between two of them.
-	}
-	byteCount := int(s.capacity.bytesPerSecond * duration.Seconds())
+	byteCount := int(s.capacity.bytesPerSecond * quantumTime.Seconds())
 	return min(max(byteCount, s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
 }
 
