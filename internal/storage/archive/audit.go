@@ -178,6 +178,7 @@ func (u *Uploader) storeGaps(ctx context.Context, l *Log, isFirst bool) error {
 			gaps = append(gaps, gap)
 		}
 	}
+	u.gaps = gaps // They hold even if a write fails.
 	for index, gap := range gaps {
 		if index >= storedCount || isFirst && len(l.archive.Ancestors) > 0 {
 			if err := l.writeGap(ctx, gap, u.cancellations); err != nil {
@@ -185,7 +186,6 @@ func (u *Uploader) storeGaps(ctx context.Context, l *Log, isFirst bool) error {
 			}
 		}
 	}
-	u.gaps = gaps
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 func TestLogBeforeTheStartIsUploadedAfterHeldLog(t *testing.T) {
@@ -217,4 +218,34 @@ func TestLastObjectsAreMissingIfTheUploaderHasNoFinishedSegment(t *testing.T) {
 	f.task.StartOffset = 8
 	f.audit(successor)
 	requireOffsets(t, "missing log after the release", successor.GetExtent().Missing)
+}
+
+func TestGapIsNotMissingWhileTheStoreRefusesItsRecord(t *testing.T) {
+	reportExtent := func(f *fixture, store *MemoryStore) *wire.ArchiveExtent {
+		store.Intercept = func(operation, _ string) error {
+			if operation == "commit" {
+				return ErrFull
+			}
+			return nil
+		}
+		uploader := NewUploader(nil)
+		require.ErrorIs(t, f.advance(uploader), ErrFull)
+		store.Intercept = nil
+		return uploader.GetExtent()
+	}
+	f, store, _ := newArchivedFixture(t)
+	f.appendSegments(3, 2, 10)
+	require.NoError(t, f.log.Flush())
+	f.release(16)
+	requireOffsets(t, "missing log without a release", reportExtent(f, store).Missing, 12, 16)
+
+	f.task.StartOffset = 16
+	extent := reportExtent(f, store)
+	requireOffsets(t, "missing log after a release", extent.Missing)
+	requireOffsets(t, "gap", ids.RangeSet{{First: extent.Gap.First, End: extent.Gap.End}}, 12, 16)
+
+	f.upload(NewUploader(nil))
+	child := f.restore(store, "child")
+	child.task.Now = f.task.Now
+	requireOffsets(t, "missing log of a restored cluster", reportExtent(child, store).Missing)
 }
