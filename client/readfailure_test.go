@@ -252,7 +252,7 @@ func TestShortTimeoutReachesTheNodeThatHasMinOffset(t *testing.T) {
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	knownbug.AllowFailure(t, "One lagging node can use up a short timeout of a read", "no node served the read", err)
+	knownbug.ExpectFailure(t, "One lagging node can use up a short timeout of a read", "no node served the read", err)
 }
 
 func TestMinOffsetThatNoNodeHasIsLaggingAtTheTimeout(t *testing.T) {

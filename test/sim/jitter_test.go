@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ const (
 	// maxLagWithSpareBandwidth includes the pause that tells a sudden delay from a queue.
 	maxLagWithSpareBandwidth = time.Second
 	// maxLagOfKnownIssue bounds the failures that the known issue covers.
-	maxLagOfKnownIssue = 2500 * time.Millisecond
+	maxLagOfKnownIssue = 2 * time.Second
 )
 
 func TestJitterHoldsNoStandbyBack(t *testing.T) {
@@ -86,10 +87,12 @@ func TestShortageOfProcessorTimeOnThePrimaryHoldsNoStandbyBack(t *testing.T) {
 // The primary cannot run for as long as the limit either.
 func TestPrimaryThatIsShortOfProcessorTimeDoesNotFloodAFullInterface(t *testing.T) {
 	const maxAddedDelay = 150 * time.Millisecond
+	var failureCount atomic.Uint64
 	runScenario(t, configureDirectBulkLoad, func(c *scenario) {
 		c.limitInterface(2.5)
 		if added := c.measureInterface(c.n1, 300*time.Millisecond).addedDelay; added > maxAddedDelay {
 			c.require(added <= 450*time.Millisecond, "lower classes add %v to the queue after the capacity fell, more than the known issue does", added)
+			c.require(failureCount.Add(1) <= 1+*scenarioSeedCountFlag/15, "lower classes add %v to the queue after the capacity fell, under more seeds than the known issue does", added)
 			knownbug.AllowFailure(t, "A sudden fall of the primary's bandwidth can delay commits by over 200 ms", "after the capacity fell",
 				fmt.Errorf("lower classes add %v to the queue after the capacity fell, expected at most %v", added, maxAddedDelay))
 			c.n1.egress.bytesPerSecond = 0
