@@ -13,6 +13,7 @@ The receiver remembers the OID of each default's role during a stream. Without t
 It now uses `octet_length`, and a name that cannot be converted only leaves the OIDs unknown (`TestPostgresUnrelatedRoleWithAnInvalidNameFailsNoCheck`).
 
 **Still open.** The log stores only names, since an OID would need a new record version. So a rename of the role or database hides a standby's connections. It also hides the primary's if another role takes the name, and the receiver then attaches anew.
+If that role gets an asynchronous default too, a running receiver replaces the listed PIDs and the OID. Keeping them was not tried; the marked `TestPostgresReusedRoleNameKeepsTheListedConnections` shows it.
 Counting all of a standby's connections for a missing role would refuse fences long after a harmless `DROP ROLE`, because the log keeps each corrected default.
 
 **Cost.** One more query in each check while a default is an exception. After a drop or rename, a new stream can wait for unrelated connections to end.

@@ -150,3 +150,25 @@ func TestPostgresUnrelatedRoleWithAnInvalidNameFailsNoCheck(t *testing.T) {
 		f.awaitCheck(2, "for role:"+role+", synchronous_commit is off")
 	}
 }
+
+func TestPostgresReusedRoleNameKeepsTheListedConnections(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startCheckedPrimary(func(primary *server) { f.startReceiver(primary, "--async-timeout", "1s") })
+	createRole := func() {
+		primary.execute("CREATE ROLE loader LOGIN", "ALTER ROLE loader SET synchronous_commit = off")
+		f.awaitCheck(2, "for role:loader, synchronous_commit is off")
+	}
+	createRole()
+	primary.openSession("loader")
+	primary.executeLocally("ALTER ROLE loader RESET ALL; ALTER ROLE loader RENAME TO renamed")
+	f.awaitCheck(2, "until they reconnect")
+	createRole()
+	primary.execute("ALTER ROLE loader RESET ALL", "INSERT INTO commits VALUES (1)")
+	var err error
+	if f.cluster.Run("", "postgres", "fence").Status == 0 {
+		err = errors.New("the fence passed although a connection has synchronous_commit = off")
+	}
+	// On a slow machine, the fence can refuse because the log still lacks WAL.
+	knownbug.AllowFailure(t, "A rename can hide a connection's asynchronous default", "the fence passed", err)
+}
