@@ -11,11 +11,14 @@
 - HAProxy's check timed out just before an append.
 
 **Fix.** The stable topology has a `sync_timeout` of 10 minutes, and more tests use it. `clustertest` asks again, for up to 10 s, if a process that no test has paused missed the reply timeout.
-The operator's short timeout applies only while a process is paused. The hold limit is 5 s of load, and the appends through HAProxy are idempotent.
+The operator's short timeout applies only while a process is paused. The hold limit rises to 5 s of load once the slow standby has passed it, and the appends through HAProxy are idempotent.
 Two sleeps became waits for the flush, a short freeze is measured, and each runbook waits for a local commit set.
 
-**Failed attempts.** None.
+**Failed attempts.** With the higher hold limit from the start, a starved cluster takes too long to reach it.
 
 **Cost.** A stall of the primary for `failure_timeout` still fails a test that forbids a failover, and the demo and the `faults` commands of `test/e2e` still time out after 90 s on starved cores.
+
+**Open.** A saturated cluster that saved 119 of 300 offered records a second took a standby back only when the load ended, although its link was fast. A test of a link
+requires 1.125 times the write rate, and the cores probably could not carry that. The test marks this, only after 30 s below 90% of the offered rate, and then requires the join without load.
 
 **Test.** The changed tests, under the same stalls.

@@ -144,6 +144,11 @@ func awaitFlush(c *clustertest.Cluster, name string) {
 	})
 }
 
+// isOverloaded reports whether a loaded cluster saved clearly less than recordRate between two statuses.
+func isOverloaded(earlier, later *admin.Status) bool {
+	return (float64(later.MinSavedOffset)-float64(earlier.MinSavedOffset))/later.Time.Sub(earlier.Time).Seconds() < 0.9*recordRate
+}
+
 // countChanges returns how many epochs of the history are of the given kind.
 func countChanges(c *clustertest.Cluster, kind topology.Kind) (count int) {
 	entries, err := c.GetAdmin().GetHistory(c.NewContext())

@@ -1,12 +1,18 @@
 package fault
 
 import (
+	"errors"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 func TestRoutineChangesKeepTheLastCopyOfHistory(t *testing.T) {
@@ -77,10 +83,12 @@ func TestNewPrimaryChargesEachStandbyWithItsOwnHold(t *testing.T) {
 func TestStandbyOnASlowLinkKeepsItsLogUntilTheLinkRecovers(t *testing.T) {
 	t.Parallel()
 	description := newTwoSiteTopology()
-	// A stall of east-1 for up to maxPause stays within the limit.
-	description.Policy.MaxHoldBytes, description.Policy.WANCompression = int64(maxPause.Seconds())*recordRate*recordBytes, false
+	description.Policy.MaxHoldBytes, description.Policy.WANCompression = 4*historyBytes, false
 	c := startLoadedCluster(t, description)
 	c.Must(c.SetLink(linkemulator.Link{A: "main", B: "east-2", Shape: linkemulator.Shape{BytesPerSecond: recordRate * recordBytes / 4}}))
+	c.AwaitStatus("east-2 has lost its hold", func(status *admin.Status) bool { return status.FindMember("east-2").Role == topology.RoleNeedsResync })
+	// The first limit is under 2 s of load, which a stall of east-1 can exceed too.
+	c.MustRun("", "policy", "set", "max_hold_bytes", strconv.Itoa(int(maxPause.Seconds())*recordRate*recordBytes), "--yes")
 	status := c.AwaitFullStatus("the link of east-2 has failed a test", func(status *admin.Status) bool {
 		member := status.FindMember("east-2")
 		return strings.Contains(member.RejoinObstacle, "too slow") && member.Reachable
@@ -89,7 +97,18 @@ func TestStandbyOnASlowLinkKeepsItsLogUntilTheLinkRecovers(t *testing.T) {
 		t.Fatalf("expected east-2 to serve its log with its lag, actual %+v", member)
 	}
 	c.ResetLinks()
-	c.AwaitHealthy()
+	earlier := c.GetStatus()
+	// This outlasts two tests of the link. Each needs more than the write rate, which a saturated host cannot carry.
+	const overloadDuration = 30 * time.Second
+	status = c.AwaitFullStatus("east-2 has joined, or the host is overloaded", func(status *admin.Status) bool {
+		isWaiting := status.FindMember("east-2").Role == topology.RoleNeedsResync && status.Writable
+		return devcluster.FindHealthProblem(status) == nil || isWaiting && status.Time.Sub(earlier.Time) > overloadDuration && isOverloaded(earlier, status)
+	})
+	if member := status.FindMember("east-2"); member.Role == topology.RoleNeedsResync {
+		knownbug.AllowFailure(t, "An overloaded cluster can keep a standby from joining again", "has not joined", errors.New("east-2 has not joined: "+member.RejoinObstacle))
+		c.checkPromises()
+		c.AwaitHealthy()
+	}
 	if history := c.MustRun("", "history"); strings.Count(history, "started to join again") != 1 {
 		t.Fatalf("expected one resync:\n%s", history)
 	}

@@ -117,8 +117,7 @@ func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	switchover := []string{"switchover", "--to", "main-1", "--yes", "--wait"}
 	if result := c.Run("", switchover...); result.Status != 0 {
 		knownbug.AllowFailure(t, "An overloaded cluster can cancel a switchover", "was canceled", errors.New(result.String()))
-		savedRate := (float64(status.MinSavedOffset) - float64(earlier.MinSavedOffset)) / status.Time.Sub(earlier.Time).Seconds()
-		expectEqual(t, "whether the cluster saved less than the offered rate before the switchover", savedRate < 0.9*recordRate, true)
+		expectEqual(t, "whether the cluster saved less than the offered rate before the switchover", isOverloaded(earlier, status), true)
 		c.checkPromises()
 		c.MustRun("", switchover...)
 	}
