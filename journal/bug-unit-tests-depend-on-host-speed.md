@@ -12,6 +12,7 @@
 | `transport.TestMeshReplacesAConnectionThatLostItsLastMessage` | A pause of over a second made a keepalive late, and the mesh dialed again. | A fake clock, with connections in memory. |
 | `transport.TestMeshSendsALargeMessageOverASlowLinkAndLetsOthersPass` | A pause of over 2 s ended the connection, and the test sends its message only once. | The same. |
 | `dashboard.TestSelectedCommandSurvivesUpdates`, `TestManyStandbysOnANarrowScreen` | The page hid a snapshot that had become stale. | In these two tests no snapshot expires. |
+| `dashboard.TestPageInChromium` | An earlier snapshot had been stale, which left an empty `class` attribute. | The test accepts that attribute. |
 
 These were found by reading:
 
