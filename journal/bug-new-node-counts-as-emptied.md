@@ -4,6 +4,7 @@
 
 **Symptom:** The first primary's disk hung from its start, and it lost power before any flush. Its only synchronous standby had 24 unsaved records, with a flipped bit.
 In the other seed that standby was emptied. The witnesses waited for `failover --allow-data-loss`, although nothing had been saved.
+They also wait if that standby's host is lost, and then say that it must report its log.
 
 **Cause:** The primary restarted with no configuration and no log, and so reported [`has_lost_log`](bug-emptied-disk-replaces-damaged-log.md).
 

@@ -15,6 +15,11 @@ the node attaches only after the witnesses have confirmed its epoch, and from th
 **Failed attempt:** The refusal alone. A member that had caught up, but whose swap was not committed, then needed an override although the fault model counts its disk as intact.
 
 **Cost:** The witnesses wait for `failover --allow-data-loss`, which then loses nothing, if the other disks are emptied and that member crashes between its last flush and the next write of `node.json`.
-So they do if that member still runs an earlier release, and has caught up but not re-entered.
+So they do if that member still runs an earlier release, and has caught up but not re-entered. A newly added standby has the flag too, and can enter the commit set before that write completes.
+
+They also wait if the write of `node.json` that clears the flag fails, the node goes on to flush saved records, and it restarts before a retry succeeds (1 s later at the earliest).
+Every new node starts with the flag, so with `sync_standbys = 0` this needs no emptied disk. The simulator found it in 2 of 4,000 seeds, and it is open.
+A node that acknowledged nothing until that write succeeded might avoid it, but would stop commits while its disk refuses the write. That was not tried.
 
 **Test:** `topology.TestPartialCopyOnAnEmptiedCommitSetNeedsAnOverride` and `sim.TestEmptiedMemberThatHasCaughtUpIsAppointedWithoutAnOverride`.
+`sim.TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart` is marked for the failed write.
