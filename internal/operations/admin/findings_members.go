@@ -139,9 +139,10 @@ func (l *findingList) diagnoseDisk(status *Status, member *MemberStatus) {
 }
 
 // addDiskFull names the archive's hold if that is most of the log of node and starts before its windows, since no shorter window frees it.
+// A working archive holds the unfinished segment too.
 func (l *findingList) addDiskFull(status *Status, node *wire.NodeStatus, message string) {
 	command := suggestSpaceCommand(status)
-	if archive := status.getArchiveView(); archive != nil && archive.HeldBytes > getRetainedBytes(node)/2 {
+	if archive := status.getArchiveView(); archive != nil && archive.HeldBytes > max(getRetainedBytes(node)/2, status.Configuration.Policy.SegmentBytes) {
 		windowStart := min(node.Copy.PolicyStart.Position, node.Copy.OwnStart.Position, status.primary.Report.Saved.Position)
 		if archive.HeldBytes > int64(status.primary.Report.Saved.Position-windowStart) {
 			command = "epochlog archive release"

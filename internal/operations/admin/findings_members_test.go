@@ -33,3 +33,11 @@ func TestDiskFullNamesTheArchiveOnlyIfItsHoldKeepsTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestDiskFullDoesNotBlameTheArchiveForTheUnfinishedSegment(t *testing.T) {
+	cluster, _ := newArchivedCluster(t, 900*units.MiB)
+	cluster.configuration.Policy.SegmentBytes = units.GiB
+	node := cluster.processes["east-1"].Node
+	node.FreeBytes, node.Copy.PolicyStart, node.Copy.OwnStart = 0, savedPoint, savedPoint
+	expectEqual(t, "command", "epochlog policy set history_bytes SIZE", requireFinding(t, cluster.getStatus().Findings, "disk_full").Command)
+}

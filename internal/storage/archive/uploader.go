@@ -179,13 +179,12 @@ func (u *Uploader) listHoles(present ids.RangeSet, source SegmentFinder, task *T
 	return ids.NewRangeSet(ids.Range{End: end}).Intersect(u.getClaimed()).Subtract(present)
 }
 
-// listReleasedHoles returns the holes before a new StartOffset, and those in Released. Any other is a loss.
-// isFinished is true if that StartOffset can cause no further one.
-func (u *Uploader) listReleasedHoles(source SegmentFinder, task *Task) (released ids.RangeSet, isFinished bool) {
+// recordGaps gives up the holes before a new StartOffset, and those in Released. Any other is a loss.
+func (u *Uploader) recordGaps(ctx context.Context, l *Log, source Source, task *Task) error {
 	isNew := u.start.releasedOffset < task.StartOffset
-	isFinished = isNew && u.audit.isComplete && u.listed.GetEnd().Offset >= task.StartOffset
+	isFinished := isNew && u.audit.isComplete && u.listed.GetEnd().Offset >= task.StartOffset
 	holes := u.listHoles(u.listed.Subtract(u.getUnreadable(ErrDamaged)), source, task)
-	released = holes.Intersect(task.Released)
+	released := holes.Intersect(task.Released)
 	for _, hole := range holes {
 		if hole.End.Offset > task.StartOffset {
 			isFinished = isFinished && hole.First.Offset >= task.StartOffset
@@ -193,11 +192,6 @@ func (u *Uploader) listReleasedHoles(source SegmentFinder, task *Task) (released
 			released = released.Union(ids.RangeSet{hole})
 		}
 	}
-	return released, isFinished
-}
-
-func (u *Uploader) recordGaps(ctx context.Context, l *Log, source Source, task *Task) error {
-	released, isFinished := u.listReleasedHoles(source, task)
 	for _, hole := range released {
 		if err := u.recordGap(ctx, l, hole, task.Now); err != nil {
 			return err
@@ -281,19 +275,13 @@ func (u *Uploader) publishExtent(source SegmentFinder, task *Task) {
 	if extent.Refused, extent.Checked = u.getRefused().Intersect(extent.Damaged), u.audit.checked; u.last != nil {
 		extent.First, extent.End, extent.EndTime = u.listed.GetFirst(), u.last.End, time.Unix(0, u.last.UnixNano).UTC()
 	}
-	// A released hole is a gap even while the store refuses its record.
-	released, _ := u.listReleasedHoles(source, task)
-	gaps := slices.Clone(u.gaps)
-	for _, hole := range released.Intersect(extent.Missing) {
-		gaps, extent.Missing = append(gaps, Gap{From: hole.First, To: hole.End, RecordedAt: task.Now.UTC()}), extent.Missing.Subtract(ids.RangeSet{hole})
-	}
 	var givenUp ids.RangeSet
-	for _, gap := range gaps {
+	for _, gap := range u.gaps {
 		if gap.From.Position > 0 { // The log before the archive's start was never claimed.
 			givenUp = givenUp.Union(gap.getRanges().Subtract(extent.Ranges))
 		}
 	}
-	for _, gap := range gaps {
+	for _, gap := range u.gaps {
 		if open := gap.getRanges().Subtract(extent.Ranges); len(open) > 0 && (extent.Gap == nil || !gap.RecordedAt.Before(extent.Gap.Time)) {
 			if joined, isFound := givenUp.Find(open.GetFirst().Position); isFound {
 				open = open.Union(ids.RangeSet{joined})
