@@ -206,6 +206,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A standby skipped the log that was held for it](bug-held-log-is-skipped.md)
 - [A node that could not upload a lost object kept all later log](bug-hole-pins-node-without-access.md)
 - [A process listened on loopback without a message](bug-host-name-binds-loopback.md)
+- [A stall of the host failed tests on real processes](bug-host-stalls-fail-cluster-tests.md)
 - [A hung archive mount used up the primary's connections](bug-hung-archive-mount-keeps-connections.md)
 - [The nodes released the last archived segment while its object hung](bug-hung-last-object-is-released.md)
 - [An object whose reads hung was never stored again](bug-hung-object-taken-for-outage.md)
@@ -399,6 +400,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Unit tests failed on a slow or paused machine](bug-unit-tests-depend-on-host-speed.md)
 - [A server without any proof could continue the log](bug-unproven-server-attaches.md)
 - [An unreadable gap record was a permanent loss](bug-unreadable-gap-record.md)
+- [A gap that the store has not recorded is not told from a loss (open)](bug-unrecorded-gap.md)
 - [An upgrade dropped a hold that was in the archive](bug-upgrade-drops-an-archived-hold.md)
 - [A node that is upgraded on a full volume serves no read (open)](bug-upgrade-on-a-full-volume-serves-no-read.md)
 - [After the upgrade, a returning site undid an override of 12a52cf](bug-upgrade-undoes-an-override.md)

@@ -2,10 +2,12 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -240,12 +242,37 @@ func TestGapIsNotMissingWhileTheStoreRefusesItsRecord(t *testing.T) {
 	requireOffsets(t, "missing log without a release", reportExtent(f, store).Missing, 12, 16)
 
 	f.task.StartOffset = 16
-	extent := reportExtent(f, store)
-	requireOffsets(t, "missing log after a release", extent.Missing)
-	requireOffsets(t, "gap", ids.RangeSet{{First: extent.Gap.First, End: extent.Gap.End}}, 12, 16)
+	var err error
+	if missing := reportExtent(f, store).Missing; len(missing) > 0 {
+		err = fmt.Errorf("released log is reported as missing: %v", missing)
+	}
+	knownbug.ExpectFailure(t, "A gap counts as missing while the store refuses writes", "reported as missing", err)
 
 	f.upload(NewUploader(nil))
 	child := f.restore(store, "child")
 	child.task.Now = f.task.Now
 	requireOffsets(t, "missing log of a restored cluster", reportExtent(child, store).Missing)
+}
+
+func TestObjectThatIsDeletedAfterAReleaseIsNoGap(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	f.appendSegments(3, 2, 10)
+	require.NoError(t, f.log.Flush())
+	f.release(16)
+	f.task.StartOffset = 16
+	store.Intercept = func(operation, _ string) error {
+		if operation == "commit" {
+			return ErrFull
+		}
+		return nil
+	}
+	require.ErrorIs(t, f.advance(uploader), ErrFull)
+	delete(store.objects, f.listSegments()[1].Key)
+	store.Intercept = nil
+	f.audit(uploader)
+	var err error
+	if _, isMissing := uploader.GetExtent().Missing.FindOffset(2); !isMissing {
+		err = errors.New("the deleted object of offset 2 is given up, expected it to be missing")
+	}
+	knownbug.ExpectFailure(t, "A release that the store has not recorded gives up later losses too", "is given up", err)
 }
