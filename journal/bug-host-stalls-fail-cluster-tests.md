@@ -21,4 +21,7 @@ Two sleeps became waits for the flush, a short freeze is measured, and each runb
 **Open.** A saturated cluster that saved 119 of 300 offered records a second took a standby back only when the load ended, although its link was fast. A test of a link
 requires 1.125 times the write rate, and the cores probably could not carry that. The test marks this, only after 30 s below 90% of the offered rate, and then requires the join without load.
 
+`TestFullInterfaceHoldsStandbysBackUntilARelayTakesOver` timed out on starved cores in three runs, whose clusters saved about half the offered rate. Lowering the interface's limit with that rate did not help.
+It marks this, only after 60 s below 90% of the offered rate.
+
 **Test.** The changed tests, under the same stalls.

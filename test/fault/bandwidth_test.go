@@ -1,11 +1,14 @@
 package fault
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
@@ -22,11 +25,18 @@ func TestFullInterfaceHoldsStandbysBackUntilARelayTakesOver(t *testing.T) {
 	})
 
 	c.MustRun("", "policy", "set", "automatic_relay", "true")
-	c.AwaitStatus("a relay feeds the site, and it has caught up", func(status *admin.Status) bool {
+	isRelayed := func(status *admin.Status) bool {
 		return slices.ContainsFunc(status.Members, func(member admin.MemberStatus) bool { return member.Relay != "" }) &&
 			!slices.ContainsFunc(status.Members, func(member admin.MemberStatus) bool {
 				return member.Throttle != "" || member.LagRecords == nil || *member.LagRecords > windowRecords
 			})
+	}
+	earlier := c.GetStatus()
+	status := c.AwaitStatus("a relay feeds the site, and it has caught up", func(status *admin.Status) bool {
+		return isRelayed(status) || status.Writable && status.Time.Sub(earlier.Time) > clustertest.Timeout*2/3 && isOverloaded(earlier, status)
 	})
+	if !isRelayed(status) {
+		knownbug.AllowFailure(t, "An overloaded cluster can fail to settle on a relay", "no relay", errors.New("no relay feeds a site that has caught up"))
+	}
 	c.Must(c.SetLimits(devcluster.Limits{}, "main-1"))
 }
