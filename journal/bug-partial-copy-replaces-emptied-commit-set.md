@@ -22,4 +22,4 @@ Every new node starts with the flag, so with `sync_standbys = 0` this needs no e
 A node that acknowledged nothing until that write succeeded might avoid it, but would stop commits while its disk refuses the write. That was not tried.
 
 **Test:** `topology.TestPartialCopyOnAnEmptiedCommitSetNeedsAnOverride` and `sim.TestEmptiedMemberThatHasCaughtUpIsAppointedWithoutAnOverride`.
-`sim.TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart` is marked for the failed write.
+`sim.TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart` is marked for the failed write, and `sim.TestLossIsRecordedByAMemberThatHadJustEnteredTheCommitSet` for the slow one.
