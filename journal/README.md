@@ -344,6 +344,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A skip among the lost epochs defeated the next skip](bug-second-skip-reuses-term.md)
 - [Seeds that failed at 12a52cf](bug-seeds-that-failed-at-12a52cf.md)
 - [A large WAL record stalled `postgres serve`](bug-serve-large-record.md)
+- [A shorter window of a member hides trimmed records without a refusal (open)](bug-shorter-window-hides-trimmed-records.md)
 - [A silent member could be removed with log that it had just copied](bug-silent-member-leaves-with-unreported-log.md)
 - [Reads by time started too early on a former primary](bug-since-on-former-primary.md)
 - [A retirement never ended if the spare's flushes were slow](bug-slow-candidate-blocks-retirement.md)
