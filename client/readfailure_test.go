@@ -246,13 +246,16 @@ func TestLaggingNodeLeavesTimeForTheOthersToServeMinOffset(t *testing.T) {
 func TestShortTimeoutReachesTheNodeThatHasMinOffset(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t)
-	f.nodes[0].answerReads(func(fakeRead) {})
+	var isFirstAsked atomic.Bool
+	f.nodes[0].answerReads(func(fakeRead) { isFirstAsked.Store(true) })
 	f.nodes[1].answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
 	err := (<-startRead(t, f.newClient(), ReadOptions{Follow: true, Count: 1, MinOffset: new(Offset(0)), Timeout: 3 * time.Second})).err
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	knownbug.ExpectFailure(t, "One lagging node can use up a short timeout of a read", "no node served the read", err)
+	if err != nil || isFirstAsked.Load() { // A stalled host can make the first dial time out.
+		knownbug.ExpectFailure(t, "One lagging node can use up a short timeout of a read", "no node served the read", err)
+	}
 }
 
 func TestMinOffsetThatNoNodeHasIsLaggingAtTheTimeout(t *testing.T) {

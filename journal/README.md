@@ -414,6 +414,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Appends waited over 200 ms on a host that was short of processor time](bug-waits-over-200-ms-on-a-busy-host.md)
 - [A node quarantined its whole log on weak evidence](bug-whole-log-quarantined.md)
 - [A window change stopped a standby's release of log while another needed a resync](bug-window-change-pins-absent-log.md)
+- [A window that grew while members were cut off was followed by a recorded loss (open)](bug-window-grows-while-members-are-cut-off.md)
 - [The fence accepted an exception that the operator had withdrawn](bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bug-witness-exits-with-zero.md)
 - [A zero-padded offset was read as octal](bug-zero-padded-offset.md)

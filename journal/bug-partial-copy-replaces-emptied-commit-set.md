@@ -18,7 +18,8 @@ the node attaches only after the witnesses have confirmed its epoch, and from th
 So they do if that member still runs an earlier release, and has caught up but not re-entered. A newly added standby has the flag too, and can enter the commit set before that write completes.
 
 They also wait if the write of `node.json` that clears the flag fails, the node goes on to flush saved records, and it restarts before a retry succeeds (1 s later at the earliest).
-Every new node starts with the flag, so with `sync_standbys = 0` this needs no emptied disk. The simulator found it in 2 of 4,000 seeds, and it is open.
+Every new node starts with the flag, so with `sync_standbys = 0` this needs no emptied disk. These waits are a regression within the fault model, and are open: about 1 random seed of the simulator in 2,000 now ends in a wait for an override, against about 1 in 10,000 before.
+The fix stays, because without it records are lost with no warning.
 A node that acknowledged nothing until that write succeeded might avoid it, but would stop commits while its disk refuses the write. That was not tried.
 
 **Test:** `topology.TestPartialCopyOnAnEmptiedCommitSetNeedsAnOverride` and `sim.TestEmptiedMemberThatHasCaughtUpIsAppointedWithoutAnOverride`.
