@@ -104,317 +104,317 @@ has the current figures.
 
 Each entry says who found a bug, how it showed, its cause, the fix with its cost, and the test.
 
-- [The primary of an abandoned override kept saving after the sites met](bug-abandoned-primary-keeps-saving.md)
-- [One receiver's accepted exception hid another receiver's](bug-accepted-exception-hides-another.md)
-- [An adoption added a witness that conflicted with a removed one](bug-adoption-adds-conflicting-witness.md)
-- [An adoption gave a removed witness its vote back](bug-adoption-restores-removed-witness.md)
-- [An advancing download timed out](bug-advancing-download-times-out.md)
-- [Ambiguous HTTP appends were saved with other bytes](bug-ambiguous-http-append.md)
-- [An appointee with a full disk retried its discard without a delay](bug-appointee-retries-a-discard-without-delay.md)
-- [A shorter `archive_age` needed no confirmation while no primary answered](bug-archive-age-without-confirmation.md)
-- [A change of `archive_url` gave up the archive's own window](bug-archive-change-drops-its-window.md)
-- [A pending change of `archive_url` filled the disks](bug-archive-change-fills-disks.md)
-- [A change of `archive_url` trusted an unverified copy](bug-archive-change-unverified.md)
-- [The archive gained keys without a new version](bug-archive-changed-without-its-version.md)
-- [One node's long window made the archive fill the other disks](bug-archive-followed-longest-window.md)
-- [The archive's lag fell without an upload](bug-archive-lag-restarts.md)
-- [The archive never caught up after an outage](bug-archive-never-caught-up.md)
-- [A bad object or an outage pinned log past every limit](bug-archive-pinned-uncharged-log.md)
-- [The archive stopped expiring](bug-archive-stopped-expiring.md)
-- [A change of archive_url invalidated inherited cursors](bug-archive-url-drops-ancestors.md)
-- [`check` was OK although only one node could write the archive](bug-archive-write-denial-unreported.md)
-- [An atomic append took memory for each record](bug-atomic-append-memory.md)
-- [A repeated attach reset the settings that it omitted](bug-attach-resets-settings.md)
-- [`attach --wait` took the previous receiver for the new one](bug-attach-wait-reports-old-receiver.md)
-- [`check` advised giving up a backlog](bug-backlog-reported-as-critical.md)
-- [A backup without its empty directories passed the trim, and did not restore](bug-backup-without-empty-directories.md)
-- [The first baseline hid a damaged last copy](bug-baseline-hides-damage.md)
-- [Busy machines cause a needless swap (open)](bug-busy-machines-cause-a-swap.md)
-- [A canceled append spread the refusal of an oversized one](bug-cancellation-spreads-refusal.md)
-- [`cert list` omitted certificates, and did not mark revoked ones](bug-certificate-list-is-incomplete.md)
-- [A change after an override of the witnesses' disks reused a lost epoch](bug-change-reuses-a-lost-epoch.md)
-- [`check` gave wrong advice for a slow primary disk, and for a connected standby](bug-check-gives-wrong-advice.md)
-- [`check` was OK while a standby's disk hung, or its lag was unknown](bug-check-misses-a-hung-disk.md)
-- [One chunked upload took all memory for large bodies](bug-chunked-upload-takes-all-memory.md)
-- [The client's HTTP requests accepted any server of the cluster](bug-client-http-skips-server-name.md)
-- [A client kept the epoch of an abandoned site that it no longer reached](bug-client-keeps-abandoned-epoch.md)
-- [A running reader stopped following the members](bug-client-loses-contact.md)
-- [A client returned to an override that it had left](bug-client-returns-to-abandoned-override.md)
-- [Clocks decided between two overrides at separate sites](bug-clocks-order-separate-overrides.md)
-- [Clones held more connections than documented](bug-clones-exceed-connection-limit.md)
-- [A large commit inflated the measured capacity](bug-commit-confirms-its-own-bytes.md)
-- [Commits waited behind a frame of the lowest standby class](bug-commits-wait-behind-a-paced-frame.md)
-- [The committer could block in `statx`](bug-committer-calls-statx.md)
-- [A restored cluster was complete before it had copied its ancestor's older log](bug-complete-before-older-log-is-copied.md)
-- [A complete recovery without `wal_keep_size` was refused](bug-complete-recovery-cannot-prove.md)
-- [A corrected default hid the connections that still had it](bug-connection-keeps-async-default.md)
-- [A stored append matched ErrRefused](bug-context-cause-matches-as-outcome.md)
-- [A corrected setting counted before the server's processes had applied it](bug-correction-counts-before-it-applies.md)
-- [A crash during a receiver's first check made the fence refuse (partly open)](bug-crash-during-first-check.md)
-- [One partly cut witness blocked failover](bug-cut-leader-blocks-failover.md)
-- [A log that was cut at its damage won over an intact one, or without one](bug-cut-log-is-trusted-too-much.md)
-- [Recovery cut off damaged log although a later flush proved it durable](bug-damage-before-later-flush.md)
-- [Damage found on a full volume was forgotten at a restart](bug-damage-forgotten-on-full-volume.md)
-- [Recovery cut off a damaged last record without a word](bug-damage-taken-for-torn-tail.md)
-- [A commit set whose disks all had damage needed an override](bug-damaged-commit-set.md)
-- [One flipped bit made a whole segment `released`](bug-damaged-last-copy-is-released.md)
-- [Damage to unsaved log disqualified the only log with every saved record](bug-damaged-log-is-skipped-whole.md)
-- [The primary understated a standby's lag by the delay of its acknowledgement](bug-delayed-ack-hides-lag.md)
-- [A deleted suspect marker made a damaged object count as intact](bug-deleted-marker-ends-failure.md)
-- [A moment without free file descriptors could stop a node](bug-descriptor-shortage.md)
-- [A detached receiver's outdated exception makes the fence refuse (open)](bug-detached-receiver-keeps-corrected-exception.md)
-- [`disk_filling` alternated with OK](bug-disk-forecast-alternates.md)
-- [`disk_full` named a command that frees nothing](bug-disk-full-omits-the-archives-hold.md)
-- [The disk of a remote standby is blamed for its distance (open)](bug-distance-is-blamed-on-the-disk.md)
-- [The doublewrite file could keep a small volume full](bug-doublewrite-growth.md)
-- [A dropped or renamed role hid connections with an asynchronous default](bug-dropped-or-renamed-role-hides-connections.md)
-- [The scan for damage accepted a batch inside a record](bug-embedded-batch.md)
-- [A member with an emptied disk counted as an intact copy beside a damaged log](bug-emptied-disk-replaces-damaged-log.md)
-- [A restarted node took an emptied store for the wrong one](bug-emptied-store-refused.md)
-- [`status` advised retiring a node that needed only a current list of witnesses](bug-empty-node-gets-wrong-advice.md)
-- [An equal checkpoint admitted a diverged copy (partly open)](bug-equal-checkpoint-admits-copy.md)
-- [An exception ended before the log had its commits](bug-exception-ends-before-catch-up.md)
-- [A new receiver forgot the exceptions beyond the limit](bug-excess-exceptions-are-forgotten.md)
-- [One expired node certificate failed appends while the other nodes were down](bug-expired-node-fails-appends.md)
-- [`verify` missed the hole after an ancestor's objects](bug-expiry-after-an-ancestor.md)
-- [Expired objects were taken for lost, and lost ones for expired](bug-expiry-and-loss-confused.md)
-- [`check` ignored the expiry of a certificate's issuers](bug-expiry-ignores-issuers.md)
-- [A store that refused writes hid a deleted object](bug-failing-writes-hide-deleted-object.md)
-- [A failover of the log voided a fence without `--dsn`](bug-failover-voids-fence.md)
-- [The fence's own check cleared exceptions, or stored a false one](bug-fence-clears-exceptions.md)
-- [A fence without `--dsn` compared its host's clock with the server's](bug-fence-compares-two-clocks.md)
-- [The fence forgot the last commit check with its receiver](bug-fence-forgets-commit-check.md)
-- [The fence trusted an old check of a primary that it could reach](bug-fence-ignores-reachable-primary.md)
-- [Settings of the fence's own connection changed its answer](bug-fence-inherits-session-settings.md)
-- [The fence kept a replica from catching up](bug-fence-starves-walreceiver.md)
-- [A fence's timestamp was read on the clock of a later primary](bug-fence-time-of-earlier-primary.md)
-- [The fence trusted a check across a time in which nothing was checked (partly open)](bug-fence-trusts-check-across-a-gap.md)
-- [The fence passed for an asynchronous primary that answered the receiver](bug-fenced-primary-is-half-checked.md)
-- [The first attach refused the server whose WAL it had stored](bug-first-attach-refuses-own-server.md)
-- [A following read by time returned earlier records](bug-follower-by-time-starts-early.md)
-- [A follower stayed on a deposed primary](bug-follower-stays-on-deposed-primary.md)
-- [A forced term forgot the saved offset](bug-forced-term-forgets-the-saved-offset.md)
-- [`check` was critical for a slow standby whose hold the archive takes](bug-forecast-for-a-slow-standby-with-an-archive.md)
-- [`check` was critical for a hold that was in the archive](bug-forecast-for-an-archived-hold.md)
-- [`status` did not name the full disk of an appointee](bug-full-disk-of-appointee.md)
-- [A full volume hung writes, stopped every read, or stopped a start](bug-full-volume.md)
-- [A shorter window gave up a damaged last copy without a refusal](bug-guard-misses-damaged-copy.md)
-- [Every new primary repeated a finished handover](bug-handover-repeats.md)
-- [Five ways to give up a copy before another was verified](bug-handover-skips-verification.md)
-- [`faults run` blamed a standby change for a wait that began before it](bug-harness-blames-change-for-earlier-wait.md)
-- [HELD omitted archived log in an outage of the store](bug-held-bytes-in-a-store-outage.md)
-- [A standby skipped the log that was held for it](bug-held-log-is-skipped.md)
-- [A node that could not upload a lost object kept all later log](bug-hole-pins-node-without-access.md)
-- [A process listened on loopback without a message](bug-host-name-binds-loopback.md)
-- [A stall of the host failed tests on real processes](bug-host-stalls-fail-cluster-tests.md)
-- [A hung archive mount used up the primary's connections](bug-hung-archive-mount-keeps-connections.md)
-- [The nodes released the last archived segment while its object hung](bug-hung-last-object-is-released.md)
-- [An object whose reads hung was never stored again](bug-hung-object-taken-for-outage.md)
-- [A node on a full volume could not store an epoch, and nothing said so](bug-identity-on-full-volume.md)
-- [An ineligible primary stayed after `sync_standbys` became 0](bug-ineligible-primary-loses-its-successor.md)
-- [A node with `sync_eligible = false` was the primary](bug-ineligible-primary.md)
-- [Two inputs were accepted and ignored](bug-inputs-that-were-ignored.md)
-- [`inspect` skipped detached log](bug-inspect-skips-detached-log.md)
-- [The journal's replay ended before an acknowledged record](bug-journal-generation-reused.md)
-- [The kvstore example changed invalid UTF-8](bug-kvstore-invalid-utf8.md)
-- [The copy of a large batch timed out although its source was sending](bug-large-batch-times-out.md)
-- [A node released the last copy after a read of its object had failed](bug-last-copy-released-after-failed-read.md)
-- [A late acknowledgement failed every test of a fast link](bug-late-acknowledgement-fails-link-test.md)
-- [`recovery_target_timeline=latest` on the command line disabled the check of a recovery's end](bug-latest-timeline-skips-end-check.md)
-- [Live producers left the deduplication window early](bug-live-producers-expire-early.md)
-- [A primary without synchronous standbys underuses a full interface (open)](bug-lone-primary-underuses-its-interface.md)
-- [The recorded loss of a wiped holder ended too early](bug-loss-after-an-old-account.md)
-- [A lost object before the archive's start offset was neither held nor recorded](bug-loss-before-archive-start.md)
-- [A loss of history was not recorded](bug-loss-is-not-recorded.md)
-- [A lost manifest turned gaps into damage, and a corrupt `node.json` stopped the start](bug-lost-metadata-files.md)
-- [Pending connections crashed a primary with a low file limit](bug-low-file-limit.md)
-- [A lowered record limit refused valid appends](bug-lowered-record-limit.md)
-- [A bad sector was never repaired, and kept the node from starting](bug-medium-error.md)
-- [Lagging nodes used up the timeout of a read with MinOffset (partly open)](bug-min-offset-spends-timeout-on-lagging-nodes.md)
-- [Three misleading reports of lost or cold log](bug-misleading-archive-reports.md)
-- [A rolling upgrade could stop an attached database](bug-mixed-releases-stop-the-database.md)
-- [A first primary that had stored nothing counts as emptied (open)](bug-new-node-counts-as-emptied.md)
-- [A name that is not UTF-8 lost its exception with a new receiver](bug-non-utf8-name-loses-its-exception.md)
-- [An object with a read error was never replaced, and a denied one was recorded as lost](bug-object-read-error-taken-for-outage.md)
-- [An exception that the receiver had read was not stored](bug-observed-exception-is-not-stored.md)
-- [An old loss excused a new one](bug-old-loss-excuses-a-new-one.md)
-- [`restore-wal` misjudged a target without a manifest](bug-old-target-without-manifest.md)
-- [An older copy of a disk replaced a damaged log](bug-older-disk-replaces-damaged-log.md)
-- [A stall of 1 s failed a command that changes the cluster](bug-one-stall-fails-a-change.md)
-- [A catalog lock can delay commits after an outage of the log (open)](bug-outage-check-waits-for-catalog-lock.md)
-- [An outdated witness hid that a disk was emptied](bug-outdated-witness-hides-emptied-disk.md)
-- [An overridden primary replaced a deleted archive identity](bug-overridden-primary-replaces-archive-identity.md)
-- [An override after an unnoticed rollback reused a term](bug-override-after-rollback-reuses-term.md)
-- [An override committed another appointment than the confirmed one](bug-override-commits-another-plan.md)
-- [An override discarded the log that a standby had just detached](bug-override-discards-detached-log.md)
-- [An override made lost objects pass for expired log](bug-override-forgets-archive-start.md)
-- [An override ignored `offset` without `name`](bug-override-ignores-offset.md)
-- [The plan of an override omitted its second step](bug-override-plan-omits-appointment.md)
-- [The plan of an override named offsets as missing that it kept](bug-override-plan-omits-its-appointee.md)
-- [An override preferred an empty log to one of a lost term](bug-override-prefers-an-empty-log.md)
-- [A node released a damaged segment that was not archived](bug-override-releases-damaged-segment.md)
-- [An override kept losses at positions that it reused](bug-override-reuses-lost-positions.md)
-- [One flipped bit made an override give up intact records](bug-override-skips-damaged-log.md)
-- [After an override, a lagging standby served no reads](bug-override-stops-reads-of-a-lagging-standby.md)
-- [An override failed, or ended early, if a process was late](bug-override-takes-late-for-lost.md)
-- [Damage that a flush had overwritten was recorded as lost history](bug-overwritten-damage-is-recorded-as-loss.md)
-- [A partial copy was appointed after every disk of the commit set was emptied](bug-partial-copy-replaces-emptied-commit-set.md)
-- [A partitioned witness revoked a certificate in use](bug-partitioned-witness-revokes-certificate-in-use.md)
-- [A restart cut off a last flush that ended in zeros](bug-patch-ending-in-zeros-is-dropped.md)
-- [Password file lines that name a database were ignored](bug-pgpass-database-ignored.md)
-- [A read of one node failed if that node had been the primary](bug-pinned-read-needs-primary.md)
-- [A pipeline's callbacks came out of order](bug-pipeline-callbacks-out-of-order.md)
-- [A polling reader never left a frozen node](bug-polling-reader-stays-on-frozen-node.md)
-- [PostgreSQL tests waited for warnings of a slow member](bug-postgres-tests-wait-for-slow-member-warnings.md)
-- [A primary that was short of processor time held its standbys back without limit](bug-processor-shortage-starves-standbys.md)
-- [A test restore displaced the database after one more promotion](bug-promoted-test-restore-attaches.md)
-- [A promotion without a fence missed commits of the log](bug-promotion-within-restored-file.md)
-- [Without witnesses, a past stall made writes depend on an async standby](bug-proposal-without-witnesses.md)
-- [The protocol changed without its version](bug-protocol-changed-without-its-version.md)
-- [A node whose `log/` was on another file system could not start after an override](bug-quarantine-across-file-systems.md)
-- [A quarantine on another file system filled it, and the node could not start](bug-quarantine-fills-volume.md)
-- [A queue on a nearly full interface is taken for jitter (open)](bug-queue-is-taken-for-jitter.md)
-- [The scheduler took its own queue for jitter](bug-queue-taken-for-jitter.md)
-- [Commits waited for a grant that was queued in a lower class](bug-queued-grant-is-not-promoted.md)
-- [Tests on real processes timed out on a preempted virtual machine](bug-race-detector-starves-test-clusters.md)
-- [A raised `sync_standbys` was not enforced](bug-raised-sync-standbys.md)
-- [The random test of the witnesses exceeded its fault model](bug-random-witness-faults-exceed-the-model.md)
-- [Two failed reads had the wrong error code](bug-read-errors-have-the-wrong-code.md)
-- [A read of a fully detached log returned no record](bug-read-of-a-detached-log-is-empty.md)
-- [A read's timeout hid the node's answer](bug-read-timeout-hides-answer.md)
-- [A read stayed on a node whose archive connection hung](bug-reader-stays-on-hung-store.md)
-- [The receiver never resumed a bulk load over a slow link](bug-reattach-on-slow-link.md)
-- [The receiver never resumed over a slow, buffered link](bug-reattach-times-out-while-draining.md)
-- [The receiver needed the log's oldest record](bug-receiver-needs-oldest-record.md)
-- [The receiver's setup could fail forever](bug-receiver-setup-timeout.md)
-- [Receivers with different roles count as duplicate standbys (open)](bug-receivers-with-different-roles.md)
-- [A `max_record_bytes` below 128 KiB stopped every COMMIT](bug-record-limit-stops-commits.md)
-- [A rejected certificate waited for a silent node](bug-rejection-waits-for-silent-node.md)
-- [Covered log was called released while the node released it](bug-released-before-the-view.md)
-- [Log of a returning member was called released](bug-released-while-a-returning-member-has-it.md)
-- [The removal of a stopped sole holder recorded no loss](bug-removal-of-stopped-holder-records-no-loss.md)
-- [A removal took the only intact copy](bug-removal-takes-the-only-intact-copy.md)
-- [Removing a reached target canceled the recovery](bug-removed-target-cancels-recovery.md)
-- [A certificate renewal reverted a node's S3 keys](bug-renewal-reverts-archive-keys.md)
-- [A repair stopped commits, or never began](bug-repair-blocks-commits.md)
-- [A repair flooded a slow link with duplicates](bug-repair-floods-slow-link.md)
-- [A repeated `standby add` ignored its settings](bug-repeated-addition-ignores-settings.md)
-- [A reload of a fenced primary makes a repeated fence refuse (open)](bug-repeated-fence-refused-after-reload.md)
-- [Recovery erased an intact bulk flush after damage that the journal repaired](bug-replay-drops-bulk-flush.md)
-- [A repeated request ID hid a different change](bug-request-id-hides-other-arguments.md)
-- [Log that a restart brought back was called released](bug-restart-brings-back-released-log.md)
-- [A restart or a lost link ended the hold of a bad archived object](bug-restart-ends-hold-of-bad-object.md)
-- [A lagging standby skipped its held log after a restart of all nodes](bug-restarted-holder-reports-no-log.md)
-- [Restarted witnesses wait for half of the data nodes (open)](bug-restarted-witnesses-wait-for-nodes.md)
-- [A restored cluster adopted an empty mount point](bug-restore-adopted-empty-store.md)
-- [The steps after a restore left its commits waiting](bug-restore-advice.md)
-- [Two servers shared a timeline, and a restore mixed their rows](bug-restore-crosses-seam.md)
-- [A restored cluster deleted the inherited gap of a damaged object](bug-restore-deletes-inherited-gap.md)
-- [A restore after a change of archive_url refused inherited cursors](bug-restore-drops-former-ancestors.md)
-- [A restored cluster copied the whole archive to every node](bug-restore-fills-disks.md)
-- [A lagging site served no WAL, or a restore from it never ended](bug-restore-from-lagging-site.md)
-- [A restored cluster hid the intact start of a damaged object](bug-restore-hid-replaced-start.md)
-- [A restore wrote to directories that were in use](bug-restore-overwrites-tablespace.md)
-- [A restore took a lost cluster that was powered on again, not its successor](bug-restore-picks-returned-original.md)
-- [`postgres restore` misjudged whether a target precedes the backup](bug-restore-target-and-backup.md)
-- [A `restore-wal` that could not start ended the recovery](bug-restore-wal-cannot-start.md)
-- [`restore-wal --archive` ignored `--timeout`](bug-restore-wal-hung-store.md)
-- [A restored cluster misordered its skips, and could not restore its witnesses](bug-restored-cluster-miscounts-epochs.md)
-- [A cluster that was restored from the archive could start at offset 0](bug-restored-cluster-starts-empty.md)
-- [A resumed read failed as lagging, or hung](bug-resumed-read-is-lagging.md)
-- [A repeated restore deleted a running database](bug-resumed-restore-deletes-database.md)
-- [A returning site undid an override](bug-returning-site-undoes-override.md)
-- [A reused address stopped the discovery through witnesses](bug-reused-address.md)
-- [A reused sequence was acknowledged, and its records were dropped](bug-reused-sequence-is-saved.md)
-- [A reused sequence was saved for records that end with their CRC32C](bug-reused-sequence-with-equal-crc.md)
-- [One request ended a majority of the witnesses](bug-revocation-date-ends-witnesses.md)
-- [A revocation by name missed a certificate from a clock that was ahead](bug-revocation-depends-on-clocks.md)
-- [A running client accepted a revoked server after `context refresh`](bug-revocation-needs-client-restart.md)
-- [A revocation was reported done and had no effect](bug-revocation-without-effect.md)
-- [A revoked node kept its roles](bug-revoked-node-keeps-its-roles.md)
-- [`context refresh` and `cert renew` locked an application out of its files](bug-rewritten-file-loses-its-owner.md)
-- [No check completed while the log refused appends](bug-role-default-unseen-while-log-refuses-writes.md)
-- [Two runbooks waited for a day after a loss](bug-runbook-waits-for-a-past-loss.md)
-- [A running witness kept the epochs that an override had lost](bug-running-witness-keeps-lost-epochs.md)
-- [The Go runtime's exit status ended a recovery](bug-runtime-exit-ends-recovery.md)
-- [An appointee led with less log than it had reported](bug-scan-shortens-appointed-log.md)
-- [A second `archive release` on an idle log had no effect](bug-second-archive-release-ignored.md)
-- [The second loss of a released object was not recorded](bug-second-loss-in-a-gap.md)
-- [A disk of an earlier restore replaced a committed epoch](bug-second-restore-reuses-raft-terms.md)
-- [A skip among the lost epochs defeated the next skip](bug-second-skip-reuses-term.md)
-- [Seeds that failed at 12a52cf](bug-seeds-that-failed-at-12a52cf.md)
-- [A large WAL record stalled `postgres serve`](bug-serve-large-record.md)
-- [A shorter window of a member hides trimmed records without a refusal (open)](bug-shorter-window-hides-trimmed-records.md)
-- [A silent member could be removed with log that it had just copied](bug-silent-member-leaves-with-unreported-log.md)
-- [Reads by time started too early on a former primary](bug-since-on-former-primary.md)
-- [A retirement never ended if the spare's flushes were slow](bug-slow-candidate-blocks-retirement.md)
-- [A cluster that was short of CPU never appointed a primary](bug-slow-cluster-appoints-no-primary.md)
-- [The test of slow links failed on a busy machine](bug-slow-link-test-leaves-its-link.md)
-- [A change of async standbys deposed a primary with a slow disk](bug-slow-primary-deposed.md)
-- [A read failed because it was slow](bug-slow-read-is-taken-for-failure.md)
-- [One slow status reply refused a change](bug-slow-status-refuses-change.md)
-- [A reader left a node with a slow store after each object](bug-slow-store-read-restarts.md)
-- [A slow store served no read, whatever its timeout](bug-slow-store-serves-no-read.md)
-- [Slow uploads stopped other writers](bug-slow-uploads-stall-other-writers.md)
-- [Witnesses whose disks are all very slow elect no leader (open)](bug-slow-witness-disks-elect-no-leader.md)
-- [A snapshot of the database's disk displaced the database](bug-snapshot-displaces-database.md)
-- [A spare's remembered alias admitted a disk snapshot](bug-spare-alias-admits-snapshot.md)
-- [A spare's report ended the fence's wait for another receiver](bug-spare-reports-before-the-exception.md)
-- [A spare with another address of the database discarded an exception](bug-spare-with-another-address-drops-exception.md)
-- [An old `node.json` recorded a loss that did not happen](bug-stale-ages-record-a-loss.md)
-- [A failing commit check kept its last result](bug-stale-commit-check.md)
-- [Stale markers in the archive recorded a loss that did not happen](bug-stale-markers-record-a-loss.md)
-- [A stale node's answer ended a read](bug-stale-node-gives-final-answer.md)
-- [A client or process with stale files believes servers that are not members (partly open)](bug-stale-process-believes-non-members.md)
-- [A stalled upload was called malformed](bug-stalled-body-is-malformed.md)
-- [An archived object whose reads hung counted as a copy](bug-stalled-object-counts-as-a-copy.md)
-- [A standby's backup was refused for its padding, or accepted unchecked](bug-standby-backup-checks.md)
-- [A standby's connection kept an asynchronous default through its promotion](bug-standby-connection-keeps-async-default.md)
-- [A standby replayed abandoned WAL after an outage of the log](bug-standby-replays-abandoned-timeline.md)
-- [A restart of the log's standbys made the fence refuse (partly open)](bug-standby-restart-makes-the-fence-refuse.md)
-- [The fence overlooked a standby with the receiver's name](bug-standby-takes-receivers-name.md)
-- [An async standby wrote log into its reserve](bug-standby-uses-reserve.md)
-- [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bug-start-marker-saves-with-fewer-copies.md)
-- [A stalled or closed stderr hung or killed a process](bug-stderr-stops-the-primary.md)
-- [The test of stripes failed on a busy machine](bug-stripe-test-leaves-its-link-idle.md)
-- [A healthy striped link timed out](bug-stripe-timeout-counts-idle-time.md)
-- [A subscription's commits bypassed the log unnoticed](bug-subscription-bypasses-log.md)
-- [A subscription's worker kept a corrected synchronous_commit](bug-subscription-worker-keeps-async-commit.md)
-- [A suspend of the primary's machine starved its asynchronous standbys](bug-suspend-starves-async-standbys.md)
-- [An overloaded cluster cancels a switchover (open)](bug-switchover-canceled-under-overload.md)
-- [A switchover made a running standby detach its log](bug-switchover-detaches-late-standby.md)
-- [A tail reader was throttled when only processors were short](bug-tail-reader-loses-its-credit.md)
-- [`restore-wal` refused targets that PostgreSQL accepts](bug-target-time-formats.md)
-- [A read by time called existing log released](bug-time-called-released.md)
-- [Trials for the commit set made standbys flap between their relay and the primary](bug-trial-cancels-relay.md)
-- [A trim deletes the last copy of an emptied member's window (open)](bug-trim-after-unreported-disk-loss.md)
-- [One witness address failed every `Trim`](bug-trim-fails-on-one-rejecting-witness.md)
-- [A trim never passed a frozen witness](bug-trim-stays-on-frozen-witness.md)
-- [Regular trims blocked other changes](bug-trims-starve-other-changes.md)
-- [A node panicked when a truncation overtook the search for its intact end](bug-truncation-overtakes-intact-end.md)
-- [A failed rename stopped a node that discarded log](bug-truncation-rename-fails.md)
-- [One lost witness stopped an intact majority](bug-unapplied-voters-block-election.md)
-- [A removal or a trim exited with 0 before it was in effect](bug-unconfirmed-change-exits-with-zero.md)
-- [The fence missed an exception that a restarted receiver had read](bug-unconfirmed-exception-loses-race-with-fence.md)
-- [One file that could not be written or deleted stopped all deletion](bug-undeletable-file.md)
-- [Unflushed log counted as a copy](bug-unflushed-log-counts-as-a-copy.md)
-- [Unit tests failed on a slow or paused machine](bug-unit-tests-depend-on-host-speed.md)
-- [A server without any proof could continue the log](bug-unproven-server-attaches.md)
-- [An unreadable gap record was a permanent loss](bug-unreadable-gap-record.md)
-- [A gap that the store has not recorded is not told from a loss (open)](bug-unrecorded-gap.md)
-- [An upgrade dropped a hold that was in the archive](bug-upgrade-drops-an-archived-hold.md)
-- [A node that is upgraded on a full volume serves no read (open)](bug-upgrade-on-a-full-volume-serves-no-read.md)
-- [After the upgrade, a returning site undid an override of 12a52cf](bug-upgrade-undoes-an-override.md)
-- [An uploader released log that it had just copied for the archive](bug-uploader-releases-copied-hole.md)
-- [`verify` called a truncated archive intact before an uploader had reported](bug-verify-before-the-first-listing.md)
-- [`verify` called an archive intact whose last objects were deleted](bug-verify-misses-last-objects.md)
-- [`verify` could take one member's digests for another's](bug-verify-reads-another-member.md)
-- [`verify` read nothing of a detached log](bug-verify-skips-detached-log.md)
-- [A fence that waited did not check the old primary again](bug-waiting-fence-ignores-later-report.md)
-- [Appends waited over 200 ms on a host that was short of processor time](bug-waits-over-200-ms-on-a-busy-host.md)
-- [A node quarantined its whole log on weak evidence](bug-whole-log-quarantined.md)
-- [A window change stopped a standby's release of log while another needed a resync](bug-window-change-pins-absent-log.md)
-- [A window that grew while members were cut off was followed by a recorded loss (open)](bug-window-grows-while-members-are-cut-off.md)
-- [The fence accepted an exception that the operator had withdrawn](bug-withdrawn-acceptance-counts.md)
-- [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bug-witness-exits-with-zero.md)
-- [A zero-padded offset was read as octal](bug-zero-padded-offset.md)
+- [The primary of an abandoned override kept saving after the sites met](bugs/bug-abandoned-primary-keeps-saving.md)
+- [One receiver's accepted exception hid another receiver's](bugs/bug-accepted-exception-hides-another.md)
+- [An adoption added a witness that conflicted with a removed one](bugs/bug-adoption-adds-conflicting-witness.md)
+- [An adoption gave a removed witness its vote back](bugs/bug-adoption-restores-removed-witness.md)
+- [An advancing download timed out](bugs/bug-advancing-download-times-out.md)
+- [Ambiguous HTTP appends were saved with other bytes](bugs/bug-ambiguous-http-append.md)
+- [An appointee with a full disk retried its discard without a delay](bugs/bug-appointee-retries-a-discard-without-delay.md)
+- [A shorter `archive_age` needed no confirmation while no primary answered](bugs/bug-archive-age-without-confirmation.md)
+- [A change of `archive_url` gave up the archive's own window](bugs/bug-archive-change-drops-its-window.md)
+- [A pending change of `archive_url` filled the disks](bugs/bug-archive-change-fills-disks.md)
+- [A change of `archive_url` trusted an unverified copy](bugs/bug-archive-change-unverified.md)
+- [The archive gained keys without a new version](bugs/bug-archive-changed-without-its-version.md)
+- [One node's long window made the archive fill the other disks](bugs/bug-archive-followed-longest-window.md)
+- [The archive's lag fell without an upload](bugs/bug-archive-lag-restarts.md)
+- [The archive never caught up after an outage](bugs/bug-archive-never-caught-up.md)
+- [A bad object or an outage pinned log past every limit](bugs/bug-archive-pinned-uncharged-log.md)
+- [The archive stopped expiring](bugs/bug-archive-stopped-expiring.md)
+- [A change of archive_url invalidated inherited cursors](bugs/bug-archive-url-drops-ancestors.md)
+- [`check` was OK although only one node could write the archive](bugs/bug-archive-write-denial-unreported.md)
+- [An atomic append took memory for each record](bugs/bug-atomic-append-memory.md)
+- [A repeated attach reset the settings that it omitted](bugs/bug-attach-resets-settings.md)
+- [`attach --wait` took the previous receiver for the new one](bugs/bug-attach-wait-reports-old-receiver.md)
+- [`check` advised giving up a backlog](bugs/bug-backlog-reported-as-critical.md)
+- [A backup without its empty directories passed the trim, and did not restore](bugs/bug-backup-without-empty-directories.md)
+- [The first baseline hid a damaged last copy](bugs/bug-baseline-hides-damage.md)
+- [Busy machines cause a needless swap (open)](bugs/bug-busy-machines-cause-a-swap.md)
+- [A canceled append spread the refusal of an oversized one](bugs/bug-cancellation-spreads-refusal.md)
+- [`cert list` omitted certificates, and did not mark revoked ones](bugs/bug-certificate-list-is-incomplete.md)
+- [A change after an override of the witnesses' disks reused a lost epoch](bugs/bug-change-reuses-a-lost-epoch.md)
+- [`check` gave wrong advice for a slow primary disk, and for a connected standby](bugs/bug-check-gives-wrong-advice.md)
+- [`check` was OK while a standby's disk hung, or its lag was unknown](bugs/bug-check-misses-a-hung-disk.md)
+- [One chunked upload took all memory for large bodies](bugs/bug-chunked-upload-takes-all-memory.md)
+- [The client's HTTP requests accepted any server of the cluster](bugs/bug-client-http-skips-server-name.md)
+- [A client kept the epoch of an abandoned site that it no longer reached](bugs/bug-client-keeps-abandoned-epoch.md)
+- [A running reader stopped following the members](bugs/bug-client-loses-contact.md)
+- [A client returned to an override that it had left](bugs/bug-client-returns-to-abandoned-override.md)
+- [Clocks decided between two overrides at separate sites](bugs/bug-clocks-order-separate-overrides.md)
+- [Clones held more connections than documented](bugs/bug-clones-exceed-connection-limit.md)
+- [A large commit inflated the measured capacity](bugs/bug-commit-confirms-its-own-bytes.md)
+- [Commits waited behind a frame of the lowest standby class](bugs/bug-commits-wait-behind-a-paced-frame.md)
+- [The committer could block in `statx`](bugs/bug-committer-calls-statx.md)
+- [A restored cluster was complete before it had copied its ancestor's older log](bugs/bug-complete-before-older-log-is-copied.md)
+- [A complete recovery without `wal_keep_size` was refused](bugs/bug-complete-recovery-cannot-prove.md)
+- [A corrected default hid the connections that still had it](bugs/bug-connection-keeps-async-default.md)
+- [A stored append matched ErrRefused](bugs/bug-context-cause-matches-as-outcome.md)
+- [A corrected setting counted before the server's processes had applied it](bugs/bug-correction-counts-before-it-applies.md)
+- [A crash during a receiver's first check made the fence refuse (partly open)](bugs/bug-crash-during-first-check.md)
+- [One partly cut witness blocked failover](bugs/bug-cut-leader-blocks-failover.md)
+- [A log that was cut at its damage won over an intact one, or without one](bugs/bug-cut-log-is-trusted-too-much.md)
+- [Recovery cut off damaged log although a later flush proved it durable](bugs/bug-damage-before-later-flush.md)
+- [Damage found on a full volume was forgotten at a restart](bugs/bug-damage-forgotten-on-full-volume.md)
+- [Recovery cut off a damaged last record without a word](bugs/bug-damage-taken-for-torn-tail.md)
+- [A commit set whose disks all had damage needed an override](bugs/bug-damaged-commit-set.md)
+- [One flipped bit made a whole segment `released`](bugs/bug-damaged-last-copy-is-released.md)
+- [Damage to unsaved log disqualified the only log with every saved record](bugs/bug-damaged-log-is-skipped-whole.md)
+- [The primary understated a standby's lag by the delay of its acknowledgement](bugs/bug-delayed-ack-hides-lag.md)
+- [A deleted suspect marker made a damaged object count as intact](bugs/bug-deleted-marker-ends-failure.md)
+- [A moment without free file descriptors could stop a node](bugs/bug-descriptor-shortage.md)
+- [A detached receiver's outdated exception makes the fence refuse (open)](bugs/bug-detached-receiver-keeps-corrected-exception.md)
+- [`disk_filling` alternated with OK](bugs/bug-disk-forecast-alternates.md)
+- [`disk_full` named a command that frees nothing](bugs/bug-disk-full-omits-the-archives-hold.md)
+- [The disk of a remote standby is blamed for its distance (open)](bugs/bug-distance-is-blamed-on-the-disk.md)
+- [The doublewrite file could keep a small volume full](bugs/bug-doublewrite-growth.md)
+- [A dropped or renamed role hid connections with an asynchronous default](bugs/bug-dropped-or-renamed-role-hides-connections.md)
+- [The scan for damage accepted a batch inside a record](bugs/bug-embedded-batch.md)
+- [A member with an emptied disk counted as an intact copy beside a damaged log](bugs/bug-emptied-disk-replaces-damaged-log.md)
+- [A restarted node took an emptied store for the wrong one](bugs/bug-emptied-store-refused.md)
+- [`status` advised retiring a node that needed only a current list of witnesses](bugs/bug-empty-node-gets-wrong-advice.md)
+- [An equal checkpoint admitted a diverged copy (partly open)](bugs/bug-equal-checkpoint-admits-copy.md)
+- [An exception ended before the log had its commits](bugs/bug-exception-ends-before-catch-up.md)
+- [A new receiver forgot the exceptions beyond the limit](bugs/bug-excess-exceptions-are-forgotten.md)
+- [One expired node certificate failed appends while the other nodes were down](bugs/bug-expired-node-fails-appends.md)
+- [`verify` missed the hole after an ancestor's objects](bugs/bug-expiry-after-an-ancestor.md)
+- [Expired objects were taken for lost, and lost ones for expired](bugs/bug-expiry-and-loss-confused.md)
+- [`check` ignored the expiry of a certificate's issuers](bugs/bug-expiry-ignores-issuers.md)
+- [A store that refused writes hid a deleted object](bugs/bug-failing-writes-hide-deleted-object.md)
+- [A failover of the log voided a fence without `--dsn`](bugs/bug-failover-voids-fence.md)
+- [The fence's own check cleared exceptions, or stored a false one](bugs/bug-fence-clears-exceptions.md)
+- [A fence without `--dsn` compared its host's clock with the server's](bugs/bug-fence-compares-two-clocks.md)
+- [The fence forgot the last commit check with its receiver](bugs/bug-fence-forgets-commit-check.md)
+- [The fence trusted an old check of a primary that it could reach](bugs/bug-fence-ignores-reachable-primary.md)
+- [Settings of the fence's own connection changed its answer](bugs/bug-fence-inherits-session-settings.md)
+- [The fence kept a replica from catching up](bugs/bug-fence-starves-walreceiver.md)
+- [A fence's timestamp was read on the clock of a later primary](bugs/bug-fence-time-of-earlier-primary.md)
+- [The fence trusted a check across a time in which nothing was checked (partly open)](bugs/bug-fence-trusts-check-across-a-gap.md)
+- [The fence passed for an asynchronous primary that answered the receiver](bugs/bug-fenced-primary-is-half-checked.md)
+- [The first attach refused the server whose WAL it had stored](bugs/bug-first-attach-refuses-own-server.md)
+- [A following read by time returned earlier records](bugs/bug-follower-by-time-starts-early.md)
+- [A follower stayed on a deposed primary](bugs/bug-follower-stays-on-deposed-primary.md)
+- [A forced term forgot the saved offset](bugs/bug-forced-term-forgets-the-saved-offset.md)
+- [`check` was critical for a slow standby whose hold the archive takes](bugs/bug-forecast-for-a-slow-standby-with-an-archive.md)
+- [`check` was critical for a hold that was in the archive](bugs/bug-forecast-for-an-archived-hold.md)
+- [`status` did not name the full disk of an appointee](bugs/bug-full-disk-of-appointee.md)
+- [A full volume hung writes, stopped every read, or stopped a start](bugs/bug-full-volume.md)
+- [A shorter window gave up a damaged last copy without a refusal](bugs/bug-guard-misses-damaged-copy.md)
+- [Every new primary repeated a finished handover](bugs/bug-handover-repeats.md)
+- [Five ways to give up a copy before another was verified](bugs/bug-handover-skips-verification.md)
+- [`faults run` blamed a standby change for a wait that began before it](bugs/bug-harness-blames-change-for-earlier-wait.md)
+- [HELD omitted archived log in an outage of the store](bugs/bug-held-bytes-in-a-store-outage.md)
+- [A standby skipped the log that was held for it](bugs/bug-held-log-is-skipped.md)
+- [A node that could not upload a lost object kept all later log](bugs/bug-hole-pins-node-without-access.md)
+- [A process listened on loopback without a message](bugs/bug-host-name-binds-loopback.md)
+- [A stall of the host failed tests on real processes](bugs/bug-host-stalls-fail-cluster-tests.md)
+- [A hung archive mount used up the primary's connections](bugs/bug-hung-archive-mount-keeps-connections.md)
+- [The nodes released the last archived segment while its object hung](bugs/bug-hung-last-object-is-released.md)
+- [An object whose reads hung was never stored again](bugs/bug-hung-object-taken-for-outage.md)
+- [A node on a full volume could not store an epoch, and nothing said so](bugs/bug-identity-on-full-volume.md)
+- [An ineligible primary stayed after `sync_standbys` became 0](bugs/bug-ineligible-primary-loses-its-successor.md)
+- [A node with `sync_eligible = false` was the primary](bugs/bug-ineligible-primary.md)
+- [Two inputs were accepted and ignored](bugs/bug-inputs-that-were-ignored.md)
+- [`inspect` skipped detached log](bugs/bug-inspect-skips-detached-log.md)
+- [The journal's replay ended before an acknowledged record](bugs/bug-journal-generation-reused.md)
+- [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
+- [The copy of a large batch timed out although its source was sending](bugs/bug-large-batch-times-out.md)
+- [A node released the last copy after a read of its object had failed](bugs/bug-last-copy-released-after-failed-read.md)
+- [A late acknowledgement failed every test of a fast link](bugs/bug-late-acknowledgement-fails-link-test.md)
+- [`recovery_target_timeline=latest` on the command line disabled the check of a recovery's end](bugs/bug-latest-timeline-skips-end-check.md)
+- [Live producers left the deduplication window early](bugs/bug-live-producers-expire-early.md)
+- [A primary without synchronous standbys underuses a full interface (open)](bugs/bug-lone-primary-underuses-its-interface.md)
+- [The recorded loss of a wiped holder ended too early](bugs/bug-loss-after-an-old-account.md)
+- [A lost object before the archive's start offset was neither held nor recorded](bugs/bug-loss-before-archive-start.md)
+- [A loss of history was not recorded](bugs/bug-loss-is-not-recorded.md)
+- [A lost manifest turned gaps into damage, and a corrupt `node.json` stopped the start](bugs/bug-lost-metadata-files.md)
+- [Pending connections crashed a primary with a low file limit](bugs/bug-low-file-limit.md)
+- [A lowered record limit refused valid appends](bugs/bug-lowered-record-limit.md)
+- [A bad sector was never repaired, and kept the node from starting](bugs/bug-medium-error.md)
+- [Lagging nodes used up the timeout of a read with MinOffset (partly open)](bugs/bug-min-offset-spends-timeout-on-lagging-nodes.md)
+- [Three misleading reports of lost or cold log](bugs/bug-misleading-archive-reports.md)
+- [A rolling upgrade could stop an attached database](bugs/bug-mixed-releases-stop-the-database.md)
+- [A first primary that had stored nothing counts as emptied (open)](bugs/bug-new-node-counts-as-emptied.md)
+- [A name that is not UTF-8 lost its exception with a new receiver](bugs/bug-non-utf8-name-loses-its-exception.md)
+- [An object with a read error was never replaced, and a denied one was recorded as lost](bugs/bug-object-read-error-taken-for-outage.md)
+- [An exception that the receiver had read was not stored](bugs/bug-observed-exception-is-not-stored.md)
+- [An old loss excused a new one](bugs/bug-old-loss-excuses-a-new-one.md)
+- [`restore-wal` misjudged a target without a manifest](bugs/bug-old-target-without-manifest.md)
+- [An older copy of a disk replaced a damaged log](bugs/bug-older-disk-replaces-damaged-log.md)
+- [A stall of 1 s failed a command that changes the cluster](bugs/bug-one-stall-fails-a-change.md)
+- [A catalog lock can delay commits after an outage of the log (open)](bugs/bug-outage-check-waits-for-catalog-lock.md)
+- [An outdated witness hid that a disk was emptied](bugs/bug-outdated-witness-hides-emptied-disk.md)
+- [An overridden primary replaced a deleted archive identity](bugs/bug-overridden-primary-replaces-archive-identity.md)
+- [An override after an unnoticed rollback reused a term](bugs/bug-override-after-rollback-reuses-term.md)
+- [An override committed another appointment than the confirmed one](bugs/bug-override-commits-another-plan.md)
+- [An override discarded the log that a standby had just detached](bugs/bug-override-discards-detached-log.md)
+- [An override made lost objects pass for expired log](bugs/bug-override-forgets-archive-start.md)
+- [An override ignored `offset` without `name`](bugs/bug-override-ignores-offset.md)
+- [The plan of an override omitted its second step](bugs/bug-override-plan-omits-appointment.md)
+- [The plan of an override named offsets as missing that it kept](bugs/bug-override-plan-omits-its-appointee.md)
+- [An override preferred an empty log to one of a lost term](bugs/bug-override-prefers-an-empty-log.md)
+- [A node released a damaged segment that was not archived](bugs/bug-override-releases-damaged-segment.md)
+- [An override kept losses at positions that it reused](bugs/bug-override-reuses-lost-positions.md)
+- [One flipped bit made an override give up intact records](bugs/bug-override-skips-damaged-log.md)
+- [After an override, a lagging standby served no reads](bugs/bug-override-stops-reads-of-a-lagging-standby.md)
+- [An override failed, or ended early, if a process was late](bugs/bug-override-takes-late-for-lost.md)
+- [Damage that a flush had overwritten was recorded as lost history](bugs/bug-overwritten-damage-is-recorded-as-loss.md)
+- [A partial copy was appointed after every disk of the commit set was emptied](bugs/bug-partial-copy-replaces-emptied-commit-set.md)
+- [A partitioned witness revoked a certificate in use](bugs/bug-partitioned-witness-revokes-certificate-in-use.md)
+- [A restart cut off a last flush that ended in zeros](bugs/bug-patch-ending-in-zeros-is-dropped.md)
+- [Password file lines that name a database were ignored](bugs/bug-pgpass-database-ignored.md)
+- [A read of one node failed if that node had been the primary](bugs/bug-pinned-read-needs-primary.md)
+- [A pipeline's callbacks came out of order](bugs/bug-pipeline-callbacks-out-of-order.md)
+- [A polling reader never left a frozen node](bugs/bug-polling-reader-stays-on-frozen-node.md)
+- [PostgreSQL tests waited for warnings of a slow member](bugs/bug-postgres-tests-wait-for-slow-member-warnings.md)
+- [A primary that was short of processor time held its standbys back without limit](bugs/bug-processor-shortage-starves-standbys.md)
+- [A test restore displaced the database after one more promotion](bugs/bug-promoted-test-restore-attaches.md)
+- [A promotion without a fence missed commits of the log](bugs/bug-promotion-within-restored-file.md)
+- [Without witnesses, a past stall made writes depend on an async standby](bugs/bug-proposal-without-witnesses.md)
+- [The protocol changed without its version](bugs/bug-protocol-changed-without-its-version.md)
+- [A node whose `log/` was on another file system could not start after an override](bugs/bug-quarantine-across-file-systems.md)
+- [A quarantine on another file system filled it, and the node could not start](bugs/bug-quarantine-fills-volume.md)
+- [A queue on a nearly full interface is taken for jitter (open)](bugs/bug-queue-is-taken-for-jitter.md)
+- [The scheduler took its own queue for jitter](bugs/bug-queue-taken-for-jitter.md)
+- [Commits waited for a grant that was queued in a lower class](bugs/bug-queued-grant-is-not-promoted.md)
+- [Tests on real processes timed out on a preempted virtual machine](bugs/bug-race-detector-starves-test-clusters.md)
+- [A raised `sync_standbys` was not enforced](bugs/bug-raised-sync-standbys.md)
+- [The random test of the witnesses exceeded its fault model](bugs/bug-random-witness-faults-exceed-the-model.md)
+- [Two failed reads had the wrong error code](bugs/bug-read-errors-have-the-wrong-code.md)
+- [A read of a fully detached log returned no record](bugs/bug-read-of-a-detached-log-is-empty.md)
+- [A read's timeout hid the node's answer](bugs/bug-read-timeout-hides-answer.md)
+- [A read stayed on a node whose archive connection hung](bugs/bug-reader-stays-on-hung-store.md)
+- [The receiver never resumed a bulk load over a slow link](bugs/bug-reattach-on-slow-link.md)
+- [The receiver never resumed over a slow, buffered link](bugs/bug-reattach-times-out-while-draining.md)
+- [The receiver needed the log's oldest record](bugs/bug-receiver-needs-oldest-record.md)
+- [The receiver's setup could fail forever](bugs/bug-receiver-setup-timeout.md)
+- [Receivers with different roles count as duplicate standbys (open)](bugs/bug-receivers-with-different-roles.md)
+- [A `max_record_bytes` below 128 KiB stopped every COMMIT](bugs/bug-record-limit-stops-commits.md)
+- [A rejected certificate waited for a silent node](bugs/bug-rejection-waits-for-silent-node.md)
+- [Covered log was called released while the node released it](bugs/bug-released-before-the-view.md)
+- [Log of a returning member was called released](bugs/bug-released-while-a-returning-member-has-it.md)
+- [The removal of a stopped sole holder recorded no loss](bugs/bug-removal-of-stopped-holder-records-no-loss.md)
+- [A removal took the only intact copy](bugs/bug-removal-takes-the-only-intact-copy.md)
+- [Removing a reached target canceled the recovery](bugs/bug-removed-target-cancels-recovery.md)
+- [A certificate renewal reverted a node's S3 keys](bugs/bug-renewal-reverts-archive-keys.md)
+- [A repair stopped commits, or never began](bugs/bug-repair-blocks-commits.md)
+- [A repair flooded a slow link with duplicates](bugs/bug-repair-floods-slow-link.md)
+- [A repeated `standby add` ignored its settings](bugs/bug-repeated-addition-ignores-settings.md)
+- [A reload of a fenced primary makes a repeated fence refuse (open)](bugs/bug-repeated-fence-refused-after-reload.md)
+- [Recovery erased an intact bulk flush after damage that the journal repaired](bugs/bug-replay-drops-bulk-flush.md)
+- [A repeated request ID hid a different change](bugs/bug-request-id-hides-other-arguments.md)
+- [Log that a restart brought back was called released](bugs/bug-restart-brings-back-released-log.md)
+- [A restart or a lost link ended the hold of a bad archived object](bugs/bug-restart-ends-hold-of-bad-object.md)
+- [A lagging standby skipped its held log after a restart of all nodes](bugs/bug-restarted-holder-reports-no-log.md)
+- [Restarted witnesses wait for half of the data nodes (open)](bugs/bug-restarted-witnesses-wait-for-nodes.md)
+- [A restored cluster adopted an empty mount point](bugs/bug-restore-adopted-empty-store.md)
+- [The steps after a restore left its commits waiting](bugs/bug-restore-advice.md)
+- [Two servers shared a timeline, and a restore mixed their rows](bugs/bug-restore-crosses-seam.md)
+- [A restored cluster deleted the inherited gap of a damaged object](bugs/bug-restore-deletes-inherited-gap.md)
+- [A restore after a change of archive_url refused inherited cursors](bugs/bug-restore-drops-former-ancestors.md)
+- [A restored cluster copied the whole archive to every node](bugs/bug-restore-fills-disks.md)
+- [A lagging site served no WAL, or a restore from it never ended](bugs/bug-restore-from-lagging-site.md)
+- [A restored cluster hid the intact start of a damaged object](bugs/bug-restore-hid-replaced-start.md)
+- [A restore wrote to directories that were in use](bugs/bug-restore-overwrites-tablespace.md)
+- [A restore took a lost cluster that was powered on again, not its successor](bugs/bug-restore-picks-returned-original.md)
+- [`postgres restore` misjudged whether a target precedes the backup](bugs/bug-restore-target-and-backup.md)
+- [A `restore-wal` that could not start ended the recovery](bugs/bug-restore-wal-cannot-start.md)
+- [`restore-wal --archive` ignored `--timeout`](bugs/bug-restore-wal-hung-store.md)
+- [A restored cluster misordered its skips, and could not restore its witnesses](bugs/bug-restored-cluster-miscounts-epochs.md)
+- [A cluster that was restored from the archive could start at offset 0](bugs/bug-restored-cluster-starts-empty.md)
+- [A resumed read failed as lagging, or hung](bugs/bug-resumed-read-is-lagging.md)
+- [A repeated restore deleted a running database](bugs/bug-resumed-restore-deletes-database.md)
+- [A returning site undid an override](bugs/bug-returning-site-undoes-override.md)
+- [A reused address stopped the discovery through witnesses](bugs/bug-reused-address.md)
+- [A reused sequence was acknowledged, and its records were dropped](bugs/bug-reused-sequence-is-saved.md)
+- [A reused sequence was saved for records that end with their CRC32C](bugs/bug-reused-sequence-with-equal-crc.md)
+- [One request ended a majority of the witnesses](bugs/bug-revocation-date-ends-witnesses.md)
+- [A revocation by name missed a certificate from a clock that was ahead](bugs/bug-revocation-depends-on-clocks.md)
+- [A running client accepted a revoked server after `context refresh`](bugs/bug-revocation-needs-client-restart.md)
+- [A revocation was reported done and had no effect](bugs/bug-revocation-without-effect.md)
+- [A revoked node kept its roles](bugs/bug-revoked-node-keeps-its-roles.md)
+- [`context refresh` and `cert renew` locked an application out of its files](bugs/bug-rewritten-file-loses-its-owner.md)
+- [No check completed while the log refused appends](bugs/bug-role-default-unseen-while-log-refuses-writes.md)
+- [Two runbooks waited for a day after a loss](bugs/bug-runbook-waits-for-a-past-loss.md)
+- [A running witness kept the epochs that an override had lost](bugs/bug-running-witness-keeps-lost-epochs.md)
+- [The Go runtime's exit status ended a recovery](bugs/bug-runtime-exit-ends-recovery.md)
+- [An appointee led with less log than it had reported](bugs/bug-scan-shortens-appointed-log.md)
+- [A second `archive release` on an idle log had no effect](bugs/bug-second-archive-release-ignored.md)
+- [The second loss of a released object was not recorded](bugs/bug-second-loss-in-a-gap.md)
+- [A disk of an earlier restore replaced a committed epoch](bugs/bug-second-restore-reuses-raft-terms.md)
+- [A skip among the lost epochs defeated the next skip](bugs/bug-second-skip-reuses-term.md)
+- [Seeds that failed at 12a52cf](bugs/bug-seeds-that-failed-at-12a52cf.md)
+- [A large WAL record stalled `postgres serve`](bugs/bug-serve-large-record.md)
+- [A shorter window of a member hides trimmed records without a refusal (open)](bugs/bug-shorter-window-hides-trimmed-records.md)
+- [A silent member could be removed with log that it had just copied](bugs/bug-silent-member-leaves-with-unreported-log.md)
+- [Reads by time started too early on a former primary](bugs/bug-since-on-former-primary.md)
+- [A retirement never ended if the spare's flushes were slow](bugs/bug-slow-candidate-blocks-retirement.md)
+- [A cluster that was short of CPU never appointed a primary](bugs/bug-slow-cluster-appoints-no-primary.md)
+- [The test of slow links failed on a busy machine](bugs/bug-slow-link-test-leaves-its-link.md)
+- [A change of async standbys deposed a primary with a slow disk](bugs/bug-slow-primary-deposed.md)
+- [A read failed because it was slow](bugs/bug-slow-read-is-taken-for-failure.md)
+- [One slow status reply refused a change](bugs/bug-slow-status-refuses-change.md)
+- [A reader left a node with a slow store after each object](bugs/bug-slow-store-read-restarts.md)
+- [A slow store served no read, whatever its timeout](bugs/bug-slow-store-serves-no-read.md)
+- [Slow uploads stopped other writers](bugs/bug-slow-uploads-stall-other-writers.md)
+- [Witnesses whose disks are all very slow elect no leader (open)](bugs/bug-slow-witness-disks-elect-no-leader.md)
+- [A snapshot of the database's disk displaced the database](bugs/bug-snapshot-displaces-database.md)
+- [A spare's remembered alias admitted a disk snapshot](bugs/bug-spare-alias-admits-snapshot.md)
+- [A spare's report ended the fence's wait for another receiver](bugs/bug-spare-reports-before-the-exception.md)
+- [A spare with another address of the database discarded an exception](bugs/bug-spare-with-another-address-drops-exception.md)
+- [An old `node.json` recorded a loss that did not happen](bugs/bug-stale-ages-record-a-loss.md)
+- [A failing commit check kept its last result](bugs/bug-stale-commit-check.md)
+- [Stale markers in the archive recorded a loss that did not happen](bugs/bug-stale-markers-record-a-loss.md)
+- [A stale node's answer ended a read](bugs/bug-stale-node-gives-final-answer.md)
+- [A client or process with stale files believes servers that are not members (partly open)](bugs/bug-stale-process-believes-non-members.md)
+- [A stalled upload was called malformed](bugs/bug-stalled-body-is-malformed.md)
+- [An archived object whose reads hung counted as a copy](bugs/bug-stalled-object-counts-as-a-copy.md)
+- [A standby's backup was refused for its padding, or accepted unchecked](bugs/bug-standby-backup-checks.md)
+- [A standby's connection kept an asynchronous default through its promotion](bugs/bug-standby-connection-keeps-async-default.md)
+- [A standby replayed abandoned WAL after an outage of the log](bugs/bug-standby-replays-abandoned-timeline.md)
+- [A restart of the log's standbys made the fence refuse (partly open)](bugs/bug-standby-restart-makes-the-fence-refuse.md)
+- [The fence overlooked a standby with the receiver's name](bugs/bug-standby-takes-receivers-name.md)
+- [An async standby wrote log into its reserve](bugs/bug-standby-uses-reserve.md)
+- [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bugs/bug-start-marker-saves-with-fewer-copies.md)
+- [A stalled or closed stderr hung or killed a process](bugs/bug-stderr-stops-the-primary.md)
+- [The test of stripes failed on a busy machine](bugs/bug-stripe-test-leaves-its-link-idle.md)
+- [A healthy striped link timed out](bugs/bug-stripe-timeout-counts-idle-time.md)
+- [A subscription's commits bypassed the log unnoticed](bugs/bug-subscription-bypasses-log.md)
+- [A subscription's worker kept a corrected synchronous_commit](bugs/bug-subscription-worker-keeps-async-commit.md)
+- [A suspend of the primary's machine starved its asynchronous standbys](bugs/bug-suspend-starves-async-standbys.md)
+- [An overloaded cluster cancels a switchover (open)](bugs/bug-switchover-canceled-under-overload.md)
+- [A switchover made a running standby detach its log](bugs/bug-switchover-detaches-late-standby.md)
+- [A tail reader was throttled when only processors were short](bugs/bug-tail-reader-loses-its-credit.md)
+- [`restore-wal` refused targets that PostgreSQL accepts](bugs/bug-target-time-formats.md)
+- [A read by time called existing log released](bugs/bug-time-called-released.md)
+- [Trials for the commit set made standbys flap between their relay and the primary](bugs/bug-trial-cancels-relay.md)
+- [A trim deletes the last copy of an emptied member's window (open)](bugs/bug-trim-after-unreported-disk-loss.md)
+- [One witness address failed every `Trim`](bugs/bug-trim-fails-on-one-rejecting-witness.md)
+- [A trim never passed a frozen witness](bugs/bug-trim-stays-on-frozen-witness.md)
+- [Regular trims blocked other changes](bugs/bug-trims-starve-other-changes.md)
+- [A node panicked when a truncation overtook the search for its intact end](bugs/bug-truncation-overtakes-intact-end.md)
+- [A failed rename stopped a node that discarded log](bugs/bug-truncation-rename-fails.md)
+- [One lost witness stopped an intact majority](bugs/bug-unapplied-voters-block-election.md)
+- [A removal or a trim exited with 0 before it was in effect](bugs/bug-unconfirmed-change-exits-with-zero.md)
+- [The fence missed an exception that a restarted receiver had read](bugs/bug-unconfirmed-exception-loses-race-with-fence.md)
+- [One file that could not be written or deleted stopped all deletion](bugs/bug-undeletable-file.md)
+- [Unflushed log counted as a copy](bugs/bug-unflushed-log-counts-as-a-copy.md)
+- [Unit tests failed on a slow or paused machine](bugs/bug-unit-tests-depend-on-host-speed.md)
+- [A server without any proof could continue the log](bugs/bug-unproven-server-attaches.md)
+- [An unreadable gap record was a permanent loss](bugs/bug-unreadable-gap-record.md)
+- [A gap that the store has not recorded is not told from a loss (open)](bugs/bug-unrecorded-gap.md)
+- [An upgrade dropped a hold that was in the archive](bugs/bug-upgrade-drops-an-archived-hold.md)
+- [A node that is upgraded on a full volume serves no read (open)](bugs/bug-upgrade-on-a-full-volume-serves-no-read.md)
+- [After the upgrade, a returning site undid an override of 12a52cf](bugs/bug-upgrade-undoes-an-override.md)
+- [An uploader released log that it had just copied for the archive](bugs/bug-uploader-releases-copied-hole.md)
+- [`verify` called a truncated archive intact before an uploader had reported](bugs/bug-verify-before-the-first-listing.md)
+- [`verify` called an archive intact whose last objects were deleted](bugs/bug-verify-misses-last-objects.md)
+- [`verify` could take one member's digests for another's](bugs/bug-verify-reads-another-member.md)
+- [`verify` read nothing of a detached log](bugs/bug-verify-skips-detached-log.md)
+- [A fence that waited did not check the old primary again](bugs/bug-waiting-fence-ignores-later-report.md)
+- [Appends waited over 200 ms on a host that was short of processor time](bugs/bug-waits-over-200-ms-on-a-busy-host.md)
+- [A node quarantined its whole log on weak evidence](bugs/bug-whole-log-quarantined.md)
+- [A window change stopped a standby's release of log while another needed a resync](bugs/bug-window-change-pins-absent-log.md)
+- [A window that grew while members were cut off was followed by a recorded loss (open)](bugs/bug-window-grows-while-members-are-cut-off.md)
+- [The fence accepted an exception that the operator had withdrawn](bugs/bug-withdrawn-acceptance-counts.md)
+- [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bugs/bug-witness-exits-with-zero.md)
+- [A zero-padded offset was read as octal](bugs/bug-zero-padded-offset.md)

@@ -20,7 +20,7 @@ names that its configuration lacks.
    covers every earlier removal, remembered or not. An unknown *node* is never believed: its `Attach` only says which witnesses to ask.
 
 What remains: a process cannot refuse a peer whose removal it has not learned. A witness certificate that
-was issued and never added is [refused](bug-stale-process-believes-non-members.md).
+was issued and never added is [refused](bugs/bug-stale-process-believes-non-members.md).
 
 ## What went wrong
 

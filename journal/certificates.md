@@ -21,7 +21,7 @@ pipelined requests resets the connection, and can discard that message.
 "Every certificate of this name issued before now" was first meant to compare `NotBefore`. But certificates are backdated by an
 hour for clock skew, so the replacement would be revoked too. The time of issue is therefore a parameter of the URI, and the
 revocation's time comes from the operator's machine, whose clock also stamps the certificates. That missed the certificates of other
-clocks, so a certificate now [names the revocation that it supersedes](bug-revocation-depends-on-clocks.md).
+clocks, so a certificate now [names the revocation that it supersedes](bugs/bug-revocation-depends-on-clocks.md).
 
 Revocations are part of the configuration, not a CRL file: that gives them the witnesses' distribution and history at no cost.
 

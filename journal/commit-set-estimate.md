@@ -96,4 +96,4 @@ Of 11 periods with 5% loss, eight hit the node while it was the primary, by a mi
 ## Why the thresholds cannot be lower
 
 A lower threshold replaces a frozen standby sooner, and also replaces every standby that pauses for that long, since the primary sees the same events until the pause ends.
-The 25 ms for each stalled member, and the higher thresholds after a needless swap, each removed needless swaps that the table above lists. [The first one](bug-busy-machines-cause-a-swap.md) remains.
+The 25 ms for each stalled member, and the higher thresholds after a needless swap, each removed needless swaps that the table above lists. [The first one](bugs/bug-busy-machines-cause-a-swap.md) remains.

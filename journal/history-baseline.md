@@ -90,7 +90,7 @@ they cannot be replayed. None recurred in the sweeps below, nor did a slow backf
 | 7bb3019, before its rebase | 7,900 | 6 | 2,000 | 2 |
 | 8cfd91c, before its rebase | 5,700 | 0 | 1,800 | 0 |
 
-Seven were faults of the product: [a cut log that outranked an intact one](bug-cut-log-is-trusted-too-much.md), five of its first fix, which refused an empty log in a new cluster, and [a release that was not durable](bug-restart-brings-back-released-log.md).
+Seven were faults of the product: [a cut log that outranked an intact one](bugs/bug-cut-log-is-trusted-too-much.md), five of its first fix, which refused an empty log in a new cluster, and [a release that was not durable](bugs/bug-restart-brings-back-released-log.md).
 Four were faults of the checks: a status that led the limits during a catch-up, a bit that was flipped twice, and twice a flipped bit that was overwritten before its repair.
 
 ## Wrong guesses

@@ -63,6 +63,6 @@ that segment. The earlier uploader had stored the rest alone, without a checkpoi
 ## The last of two witnesses
 
 With two voters, every commit needs both. So if a node knows a later epoch, the entry for it in the remaining witness's log is the committed one, and it applies that.
-With three or more that is unsafe, since its entry may be of an earlier Raft term, and [a later fix](bug-unapplied-voters-block-election.md) replaced it.
+With three or more that is unsafe, since its entry may be of an earlier Raft term, and [a later fix](bugs/bug-unapplied-voters-block-election.md) replaced it.
 
 [history-baseline](history-baseline.md) has the next sweeps, and what became of the faults that this one left open.

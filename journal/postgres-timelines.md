@@ -50,7 +50,7 @@ If either side has no more WAL before such a record, these count, in this order:
    a segment switch, when the server may recycle the log's last segment. The slot used to be created first, which also made every refused test restore retain WAL forever.
 3. For a new timeline only: the log has no more, and all that it has is equal.
 
-Otherwise the server needed `--allow-fork`, which [no longer overrides this](bug-unproven-server-attaches.md). A difference is refused with or without that flag.
+Otherwise the server needed `--allow-fork`, which [no longer overrides this](bugs/bug-unproven-server-attaches.md). A difference is refused with or without that flag.
 
 The first version of rule 3 took any equal bytes, or a first record whose `xl_prev` is the log's last record, because a restored server has no slot. An independent check then attached
 the child of a second server that had written records of equal lengths and recycled them, without any flag. A restored server has `wal_keep_size`, and so better evidence, which made that rule unnecessary.

@@ -6,7 +6,7 @@ truncations, backfilled bytes, detached ranges and reads refused as damaged. Log
 **Log on an old disk image.** Take two runs in which a member releases some log, reports that, and falls silent. In one, its disk is then replaced with an image from before the release.
 Every other process gets the same messages in both, and so gives the same answer. In the run without the image, the log is gone and `released` is true. To say `unavailable` instead, every node would have to do so
 for all log that was ever released, whenever one member is silent. So `released` is allowed for the log on that image, until its node has been reachable for 2 s.
-A release that [was not durable](bug-restart-brings-back-released-log.md) is not exempt.
+A release that [was not durable](bugs/bug-restart-brings-back-released-log.md) is not exempt.
 
 **A member that a node has not heard of.** A node answers by the epoch that it knows, and a node that is cut off cannot learn of a later one. The log of a re-added member counts from the epoch that added it.
 
@@ -15,4 +15,4 @@ It does so only at `max_hold_bytes`, which is off by default, or before a disk f
 With an archive, the hold moves there and nothing is lost.
 
 **A skip for the sake of writes.** If the commit set needs a standby, and only unreachable members have the log that it lacks, it cannot both get that log in order and let writes resume.
-It [waits for 10 s](bug-held-log-is-skipped.md) of refused writes, and then skips. It keeps its own log, and copies what its windows cover once a holder returns.
+It [waits for 10 s](bugs/bug-held-log-is-skipped.md) of refused writes, and then skips. It keeps its own log, and copies what its windows cover once a holder returns.

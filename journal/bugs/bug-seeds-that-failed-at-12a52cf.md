@@ -1,6 +1,6 @@
 # Seeds that failed at 12a52cf
 
-**Found by** sweeps of the simulator. A seed replays only at its commit, so each was traced there. The [baseline](history-baseline.md) and the fixes beside it had removed every cause.
+**Found by** sweeps of the simulator. A seed replays only at its commit, so each was traced there. The [baseline](../history-baseline.md) and the fixes beside it had removed every cause.
 
 | Seeds | Symptom | Cause | Test |
 |---|---|---|---|
@@ -17,7 +17,7 @@
 `sim.TestArchiveExpiresNothingThatAnIncompletePrimarysWindowCovers` failed under 3 of 100 seeds there, each time in its setup and with no failed check of the archive. In the one that was traced,
 the switchover took 6 s, so the new primary had finished its backfill. It now passes under 150 of 150.
 
-One false `complete` on [real processes](seeded-operator.md) was not reproduced. A node stops calling itself complete before it skips log (`sim.TestNodeIsNotCompleteWhileItSkipsLog`),
+One false `complete` on [real processes](../seeded-operator.md) was not reproduced. A node stops calling itself complete before it skips log (`sim.TestNodeIsNotCompleteWhileItSkipsLog`),
 which leaves the race in that test as the likely cause.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A silent member could be removed with log that it had just copied
 
-**Found by** a model developer, by reading. The simulator had shown the like for releases and retirements, which the [baseline's sweeps](history-baseline.md) fixed.
+**Found by** a model developer, by reading. The simulator had shown the like for releases and retirements, which the [baseline's sweeps](../history-baseline.md) fixed.
 
 **Symptom.** The guard allowed the removal of a stopped member that may have had the last copy of covered log.
 

@@ -17,5 +17,5 @@ its class, behind the other standbys, also when commits had begun to wait for th
 
 ## Checkpoints
 
-A checkpoint of a full producer table has 2 MB, and once delayed commits by a copy for every standby ([scale](scale.md)). Grants now pace all copies but the commit set's.
+A checkpoint of a full producer table has 2 MB, and once delayed commits by a copy for every standby ([scale](../scale.md)). Grants now pace all copies but the commit set's.
 At 1 Gbit/s the longest wait was 47 to 65 ms with three async standbys, and 61 to 65 ms with nine. `TestCheckpointDelaysCommitsOnlyByTheCopiesOfTheCommitSet` keeps it so.

@@ -7,7 +7,7 @@ or the window had been set while that holder was cut off.
 
 **Cause.** The owed log was a value that each primary passed to the next through `node.json`, and only a confirmed holder's log entered it.
 
-**Fix.** The witnesses store a [baseline](history-baseline.md), from which any primary derives the owed log. The check has neither exemption any more.
+**Fix.** The witnesses store a [baseline](../history-baseline.md), from which any primary derives the owed log. The check has neither exemption any more.
 
 **Cost.** One further epoch after a window has grown.
 

@@ -3,7 +3,7 @@
 - **Found by:** a model that read the journal and the documents.
 - **Symptom:** a process that had been isolated for 5 s accepted a configuration, and so a trim, from a witness certificate that was never added. One with an empty disk believes a removed
   witness that its file lists, and a client a revoked server that its context does not list.
-- **Cause:** to such a process, a new member and a non-member looked alike: each is a valid certificate that its files do not rule out. See [authority](authority.md).
+- **Cause:** to such a process, a new member and a non-member looked alike: each is a valid certificate that its files do not rule out. See [authority](../authority.md).
 - **Fix:** the witnesses share an Ed25519 key in their Raft state, which only an added witness receives, and the configuration has the public key.
   Each announcement carries a signature of its sender's name. A process accepts an unknown witness only with that, or if its `config.toml` lists it.
 - **Cost:** the witness file holds a secret. A restore from a data node replaces the key, so a process that missed it and knows no current peer needs a current `config.toml`.

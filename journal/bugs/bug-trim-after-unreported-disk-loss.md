@@ -1,6 +1,6 @@
 # A trim deletes the last copy of an emptied member's window (open)
 
-- **Found by:** [the seeded operator](seeded-operator.md), seed 604.
+- **Found by:** [the seeded operator](../seeded-operator.md), seed 604.
 - **Symptom:** a stopped member with a longer window lost its disk. A trim then deleted the other copies of that window. `check` reported `history_lost`, but the trim had not been refused.
 - **Cause:** the others count on a stopped member for its own window, by its last report.
 - **Why there is no fix:** every running process has the same state whether the disk was emptied just before the trim or just after it, and in the second case the trim is right to delete.

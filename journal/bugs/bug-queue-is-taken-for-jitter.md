@@ -8,7 +8,7 @@
 The capacity is then not cut, and the lower classes resume at five times the real one.
 
 **Failed attempts:** Deciding the cut by the jitter from before the queue began lowers both seeds to under 40 ms. But it also cuts the capacity at the onset of real jitter, and
-standbys then trail by over 2 s in `TestJitterHoldsNoStandbyBack`, as in item 4 of [queue-prediction](queue-prediction.md).
+standbys then trail by over 2 s in `TestJitterHoldsNoStandbyBack`, as in item 4 of [queue-prediction](../queue-prediction.md).
 
 **Test:** `TestPrimaryThatIsShortOfProcessorTimeDoesNotFloodAFullInterface` marks it, for the 300 ms before the shortage begins, and fails beyond 450 ms.
 Such a seed skips the rest of the scenario. Seeds 15 and 16 do so since [a late signal](bug-commit-confirms-its-own-bytes.md#a-signal-that-reaches-the-scheduler-late) was fixed; before that, seed 146 showed the bug.
