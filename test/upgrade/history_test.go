@@ -17,7 +17,7 @@ import (
 )
 
 func TestArchiveHoldAndDetachedRangeOfEachReleaseOpenWhole(t *testing.T) {
-	for _, release := range []string{"9caaa5da337e", "12a52cf4b6b3", "fe98d9d5de45"} {
+	for _, release := range []string{"9caaa5da337e", "12a52cf4b6b3", "fe98d9d5de45", "14876c232290"} {
 		t.Run(release, func(t *testing.T) { expectHistoryOpensWhole(t, "testdata/"+release+"-history.tar.gz") })
 	}
 }

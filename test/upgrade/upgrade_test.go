@@ -110,7 +110,8 @@ func expectRetryIsRecognized(t *testing.T, c *clustertest.Cluster) {
 	require.NoError(t, err)
 	status := c.AwaitHealthy()
 	url := fmt.Sprintf("https://%s/v1/records?producer=%s&sequence=1", status.FindMember(status.Primary).Address, strings.TrimSpace(string(producer)))
-	request, err := http.NewRequestWithContext(c.NewContext(), http.MethodPost, url, strings.NewReader("a retry"))
+	body := strings.TrimSuffix(formatRecords(producerOffset, producerOffset+1), "\n")
+	request, err := http.NewRequestWithContext(c.NewContext(), http.MethodPost, url, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", "application/octet-stream")
 	response, err := c.GetAdmin().GetHTTPClient().Do(request)
@@ -143,7 +144,7 @@ func expectCurrentLogDirectories(t *testing.T, c *clustertest.Cluster, status *a
 }
 
 func TestKilledClusterOfEachReleaseOpensWhole(t *testing.T) {
-	for _, release := range []string{"c337096ee795", "9caaa5da337e", "12a52cf4b6b3"} {
+	for _, release := range []string{"c337096ee795", "9caaa5da337e", "12a52cf4b6b3", "14876c232290"} {
 		t.Run(release, func(t *testing.T) { expectClusterOpensWhole(t, "testdata/"+release+".tar.gz") })
 	}
 }
