@@ -11,7 +11,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/basebackup"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/receiver"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -33,7 +36,7 @@ func openPostgresClient(command *cobra.Command) (*client.Client, error) {
 }
 
 func newPostgresReceiveCommand() *cobra.Command {
-	options := postgres.ReceiveOptions{AsyncTimeout: time.Minute}
+	options := receiver.ReceiveOptions{AsyncTimeout: time.Minute}
 	command := &cobra.Command{
 		Use:   "receive",
 		Short: "Stream WAL into the log, as a synchronous standby",
@@ -55,7 +58,7 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 			logger, stopLogger := startLogger(command.ErrOrStderr(), newTextHandler)
 			defer stopLogger()
 			options.Logger = logger
-			return postgres.Receive(command.Context(), logClient, options)
+			return receiver.Receive(command.Context(), logClient, options)
 		},
 	}
 	hideDSNInUsageErrors(command)
@@ -92,7 +95,7 @@ func hideDSNInUsageErrors(command *cobra.Command) {
 }
 
 func newPostgresTrimCommand() *cobra.Command {
-	source := postgres.Source{Timeout: 30 * time.Second}
+	source := logview.Source{Timeout: 30 * time.Second}
 	var isDryRun bool
 	command := &cobra.Command{
 		Use:   "trim BACKUP_DIRECTORY",
@@ -111,8 +114,8 @@ the backup's end. It asks for confirmation only at a terminal.`,
 				return err
 			}
 			defer logClient.Close()
-			plan, err := postgres.PlanTrim(command.Context(), logClient, source, arguments[0])
-			if errors.Is(err, postgres.ErrMismatch) || errors.Is(err, postgres.ErrInvalidBackup) {
+			plan, err := basebackup.PlanTrim(command.Context(), logClient, source, arguments[0])
+			if errors.Is(err, walformat.ErrMismatch) || errors.Is(err, basebackup.ErrInvalidBackup) {
 				return withExitStatus(exitRefused, err)
 			} else if err != nil {
 				return err

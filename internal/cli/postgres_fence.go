@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/fence"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
 func newPostgresFenceCommand() *cobra.Command {
-	var options postgres.FenceOptions
+	var options fence.Options
 	var isLift bool
 	timeout := units.Duration(time.Minute)
 	command := &cobra.Command{
@@ -48,13 +48,13 @@ promote another replica, or run this command with --lift.`,
 			defer logClient.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), time.Duration(timeout))
 			defer cancel()
-			var state postgres.FenceState
+			var state fence.State
 			if isLift {
-				state, err = postgres.LiftFence(ctx, logClient)
+				state, err = fence.LiftFence(ctx, logClient)
 			} else {
-				state, err = postgres.Fence(ctx, logClient, options)
+				state, err = fence.Fence(ctx, logClient, options)
 			}
-			if errors.Is(err, postgres.ErrNotFenced) {
+			if errors.Is(err, fence.ErrNotFenced) {
 				return withExitStatus(exitRefused, err)
 			} else if err != nil {
 				return withOutcomeStatus(err)
@@ -73,7 +73,7 @@ promote another replica, or run this command with --lift.`,
 	return command
 }
 
-func writeFenceState(output io.Writer, state postgres.FenceState, hasReplica bool) {
+func writeFenceState(output io.Writer, state fence.State, hasReplica bool) {
 	if state.FencedTimeline == 0 {
 		fmt.Fprintf(output, "Timeline %d is not fenced.\n", state.Timeline)
 		return

@@ -13,13 +13,13 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
 // walSourceFlags are the flags with which restore and restore-wal select the WAL.
 type walSourceFlags struct {
-	options *postgres.RestoreOptions
+	options *restore.Options
 	archive archiveFlags
 	flags   *pflag.FlagSet
 }
@@ -80,8 +80,8 @@ func (f *walSourceFlags) formatRestoreCommand(command *cobra.Command) ([]string,
 }
 
 func newPostgresRestoreCommand() *cobra.Command {
-	var options postgres.RecoveryOptions
-	source := walSourceFlags{options: &options.RestoreOptions}
+	var options restore.RecoveryOptions
+	source := walSourceFlags{options: &options.Options}
 	command := &cobra.Command{
 		Use:   "restore BACKUP_DIRECTORY DATA_DIRECTORY",
 		Short: "Recover a base backup from the log",
@@ -106,8 +106,8 @@ be started, and repeating the command continues the replay.`,
 				return err
 			}
 			return source.runWithLog(command, func(logClient *client.Client) error {
-				recovery, err := postgres.RecoverBackup(command.Context(), logClient, options)
-				if errors.Is(err, postgres.ErrNotRestored) {
+				recovery, err := restore.RecoverBackup(command.Context(), logClient, options)
+				if errors.Is(err, restore.ErrNotRestored) {
 					return withExitStatus(exitRefused, err)
 				} else if err != nil {
 					return err
@@ -119,7 +119,7 @@ be started, and repeating the command continues the replay.`,
 	flags := command.Flags()
 	source.addTo(flags)
 	flags.Func("target-time", "keep the commits up to this `time`, which needs a zone", func(text string) (err error) {
-		if options.TargetTime, err = postgres.ParseTimestamp(text, nil); err == nil && options.TargetTime.IsZero() { // It would mean no target.
+		if options.TargetTime, err = restore.ParseTimestamp(text, nil); err == nil && options.TargetTime.IsZero() { // It would mean no target.
 			return errors.New("that time is before any commit")
 		}
 		return err
@@ -141,7 +141,7 @@ be started, and repeating the command continues the replay.`,
 	return command
 }
 
-func writeRecovery(output io.Writer, recovery postgres.Recovery, isStale, isFromArchive bool) {
+func writeRecovery(output io.Writer, recovery restore.Recovery, isStale, isFromArchive bool) {
 	end := "the target"
 	if recovery.IsLogEnd && isStale {
 		end = "the end of this copy of the log"

@@ -17,7 +17,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/datadir"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -36,7 +38,7 @@ const (
 )
 
 func newPostgresRestoreWALCommand() *cobra.Command {
-	options := postgres.RestoreOptions{DataDirectory: "."}
+	options := restore.Options{DataDirectory: "."}
 	var isReadAhead bool
 	source := walSourceFlags{options: &options}
 	abort := func(err error) error { return withExitStatus(exitAbortRecovery, err) }
@@ -60,7 +62,7 @@ With --archive it needs no cluster and no context. The archive's end is not the
 log's, so a recovery without a target aborts there unless --allow-stale is given.
 
 During a recovery, a background process reads the following segments ahead.`,
-		Example: "  restore_command = '" + strings.ReplaceAll(postgres.RestoreCommandPrefix, "'", "''") + `epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'`,
+		Example: "  restore_command = '" + strings.ReplaceAll(restore.RestoreCommandPrefix, "'", "''") + `epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			return abort(cobra.ExactArgs(2)(command, arguments))
 		},
@@ -69,7 +71,7 @@ During a recovery, a background process reads the following segments ahead.`,
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGQUIT)
 			defer stop()
 			command.SetContext(ctx)
-			if !command.Flags().Changed("timeout") && postgres.IsStandby(options.DataDirectory) {
+			if !command.Flags().Changed("timeout") && datadir.IsStandby(options.DataDirectory) {
 				options.Timeout = standbyTimeout
 			}
 			if isReadAhead {
@@ -82,11 +84,11 @@ During a recovery, a background process reads the following segments ahead.`,
 			debug.SetTraceback("crash") // A panic would otherwise exit with status 2.
 			options.StartReadAhead = func(listener *os.File) error { return startReadAhead(command, arguments, listener) }
 			err := source.runWithLog(command, func(logClient *client.Client) error {
-				return postgres.Restore(command.Context(), logClient, options, arguments[0], arguments[1])
+				return restore.Restore(command.Context(), logClient, options, arguments[0], arguments[1])
 			})
-			if errors.Is(err, postgres.ErrNotFound) {
+			if errors.Is(err, logview.ErrNotFound) {
 				return fmt.Errorf("%s is %w", arguments[0], err)
-			} else if errors.Is(err, postgres.ErrRetryLater) {
+			} else if errors.Is(err, restore.ErrRetryLater) {
 				return withExitStatus(exitError, fmt.Errorf("%s: %w", arguments[0], err))
 			}
 			return abort(err)
@@ -101,14 +103,14 @@ During a recovery, a background process reads the following segments ahead.`,
 	return command
 }
 
-func serveReadAhead(ctx context.Context, logClient *client.Client, options postgres.RestoreOptions, name, path string) error {
+func serveReadAhead(ctx context.Context, logClient *client.Client, options restore.Options, name, path string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		waitForSessionEnd(ctx)
 		cancel()
 	}()
-	return postgres.ServeReadAhead(ctx, logClient, options, name, path, os.NewFile(readAheadDescriptor, "listener"))
+	return restore.ServeReadAhead(ctx, logClient, options, name, path, os.NewFile(readAheadDescriptor, "listener"))
 }
 
 // waitForSessionEnd returns once the leader of this process's session has

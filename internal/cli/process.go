@@ -21,7 +21,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node"
 	"github.com/epochlog/epochlog/internal/node/httpapi"
-	"github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/receiver"
 	"github.com/epochlog/epochlog/internal/units"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -51,7 +51,7 @@ The witnesses decide whether it is the primary or a standby. It logs to stderr.`
 		serve := func(ctx context.Context, handler http.Handler) error {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
-			go postgres.RunEmbedded(ctx, replica, process.Name, logger)
+			go receiver.RunEmbedded(ctx, replica, process.Name, logger)
 			return server.Serve(ctx, handler)
 		}
 		return &service{serve: serve, api: httpapi.NewNodeHandler(replica, process), health: httpapi.NewNodeHealthHandler(replica)}, nil

@@ -18,7 +18,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
-	bridge "github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
 )
 
 const (
@@ -54,7 +54,7 @@ func (i *installation) installRestoreCommand(contextPath string) {
 }
 
 func (i *installation) formatRestoreCommand(flags string) string {
-	return bridge.RestoreCommandPrefix + fmt.Sprintf("'%s' postgres restore-wal --context '%s' %s %%f %%p", i.getPath("epochlog"), i.getPath("reader", "context.toml"), flags)
+	return restore.RestoreCommandPrefix + fmt.Sprintf("'%s' postgres restore-wal --context '%s' %s %%f %%p", i.getPath("epochlog"), i.getPath("reader", "context.toml"), flags)
 }
 
 func startReceiver(t testing.TB, contextPath string, source *server, arguments ...string) *process {

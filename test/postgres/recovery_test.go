@@ -11,7 +11,8 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
-	bridge "github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
 // runRestore runs `postgres restore` as PostgreSQL's user, with relative paths and only the reader role.
@@ -24,10 +25,10 @@ func (f *fixture) runRestore(arguments ...string) (status int, stdout, stderr st
 }
 
 // restoreBackup returns the running server, whose files must have no recovery setting.
-func (f *fixture) restoreBackup(backup, name string, arguments ...string) (*server, bridge.Recovery) {
+func (f *fixture) restoreBackup(backup, name string, arguments ...string) (*server, restore.Recovery) {
 	f.t.Helper()
 	status, stdout, stderr := f.runRestore(append(arguments, backup, name, "--json")...)
-	var recovery bridge.Recovery
+	var recovery restore.Recovery
 	if err := json.Unmarshal([]byte(stdout), &recovery); status != 0 || err != nil {
 		f.t.Fatalf("restoring %s gave status %d: %s%s", backup, status, stdout, stderr)
 	}
@@ -215,7 +216,7 @@ func TestPostgresRestoreCommandRefusesTheBackupOfATestRestore(t *testing.T) {
 	restored, _ := f.restoreBackup("second-backup", "restored")
 	restored.expectOnlyCommits("1,2")
 	restored, recovery := f.restoreBackup("backup", "first-timeline", "--target-timeline", "1")
-	require.Equal(t, "the report", [2]bridge.Timeline{recovery.Timeline, recovery.NewTimeline}, [2]bridge.Timeline{1, 3})
+	require.Equal(t, "the report", [2]walformat.Timeline{recovery.Timeline, recovery.NewTimeline}, [2]walformat.Timeline{1, 3})
 	restored.expectOnlyCommits("1")
 }
 

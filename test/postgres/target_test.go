@@ -14,7 +14,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
-	bridge "github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
 )
 
 // An extracted tar backup has no manifest, and timeline 1 has no history.
@@ -167,7 +167,7 @@ func TestPostgresRecoveryWithoutTheTrapDoesNotEndAtOneFailedStart(t *testing.T) 
 	primary.takeBackup("restored", "--wal-method=stream")
 	primary.execute("INSERT INTO commits VALUES (1)")
 	f.writeFile("restored/recovery.signal", "")
-	command := strings.TrimPrefix(f.formatRestoreCommand(""), bridge.RestoreCommandPrefix)
+	command := strings.TrimPrefix(f.formatRestoreCommand(""), restore.RestoreCommandPrefix)
 	failingSetting := "restore_command=case %f in *.history) " + command + ";; *) exit 2;; esac"
 	f.startServer("restored", failingSetting).expectFailure("but the log reaches")
 	f.startServer("restored", failingSetting, "recovery_target_timeline=latest").expectFailure("but the log reaches")

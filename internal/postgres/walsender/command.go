@@ -11,7 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -39,7 +40,7 @@ func (s *session) executeCommand(ctx context.Context, text string) (replies []pg
 		match := startPattern.FindStringSubmatch(command)
 		high, _ := strconv.ParseUint(match[1], 16, 32) // The pattern admits only valid numbers.
 		low, _ := strconv.ParseUint(match[2], 16, 32)
-		started, err = s.startStream(ctx, postgres.LSN(high<<32|low), match[3])
+		started, err = s.startStream(ctx, walformat.LSN(high<<32|low), match[3])
 	case slotPattern.MatchString(command):
 		err = newError(stateFeatureNotSupported, "this server has no replication slots, because the log keeps WAL until `epochlog postgres trim`; "+
 			"clear primary_slot_name and wal_receiver_create_temp_slot, or omit --slot")
@@ -54,14 +55,14 @@ func (s *session) executeCommand(ctx context.Context, text string) (replies []pg
 
 // useSnapshot calls use for one node after another, until it succeeds. Another
 // node may be further ahead, or keep a longer history.
-func (s *session) useSnapshot(ctx context.Context, use func(*postgres.Snapshot) error) error {
+func (s *session) useSnapshot(ctx context.Context, use func(*logview.Snapshot) error) error {
 	current := s.monitor.getView()
 	if current.logKind != topology.LogKindPostgres {
 		return newError(stateNotInPrerequisite, "the log holds no PostgreSQL WAL; attach the database to it first")
 	}
 	var firstErr error
 	for _, source := range current.listSources(s.node) {
-		snapshot, err := postgres.OpenSnapshot(ctx, s.Log, source.name, nodeTimeout)
+		snapshot, err := logview.OpenSnapshot(ctx, s.Log, source.name, nodeTimeout)
 		if err == nil {
 			err = use(snapshot)
 		}
@@ -75,7 +76,7 @@ func (s *session) useSnapshot(ctx context.Context, use func(*postgres.Snapshot) 
 }
 
 func (s *session) identifySystem(ctx context.Context) (replies []pgproto3.BackendMessage, err error) {
-	err = s.useSnapshot(ctx, func(snapshot *postgres.Snapshot) error {
+	err = s.useSnapshot(ctx, func(snapshot *logview.Snapshot) error {
 		end := snapshot.GetEnd()
 		replies = buildResult("IDENTIFY_SYSTEM", newTextColumn("systemid", snapshot.GetSystemID()), newTimelineColumn("timeline", end.Timeline),
 			newTextColumn("xlogpos", end.LSN), column{name: "dbname", typeID: pgtype.TextOID, typeBytes: -1})
@@ -91,7 +92,7 @@ func (s *session) showSetting(ctx context.Context, name string) (replies []pgpro
 	case name == "data_directory_mode":
 		value = "0700"
 	case name == "wal_segment_size":
-		err = s.useSnapshot(ctx, func(snapshot *postgres.Snapshot) error {
+		err = s.useSnapshot(ctx, func(snapshot *logview.Snapshot) error {
 			value = fmt.Sprintf("%dMB", snapshot.GetSegmentBytes()>>20)
 			return nil
 		})
@@ -106,7 +107,7 @@ func (s *session) readHistory(ctx context.Context, timelineText string) (replies
 	if err != nil {
 		return nil, err
 	}
-	err = s.useSnapshot(ctx, func(snapshot *postgres.Snapshot) error {
+	err = s.useSnapshot(ctx, func(snapshot *logview.Snapshot) error {
 		file, err := snapshot.GetHistoryFile(ctx, timeline)
 		replies = buildResult("TIMELINE_HISTORY", newTextColumn("filename", fmt.Sprintf("%08X.history", timeline)), newTextColumn("content", string(file)))
 		return err
@@ -115,15 +116,15 @@ func (s *session) readHistory(ctx context.Context, timelineText string) (replies
 }
 
 // startStream takes an empty timelineText for the newest timeline.
-func (s *session) startStream(ctx context.Context, lsn postgres.LSN, timelineText string) (started *stream, err error) {
-	var timeline postgres.Timeline
+func (s *session) startStream(ctx context.Context, lsn walformat.LSN, timelineText string) (started *stream, err error) {
+	var timeline walformat.Timeline
 	if timelineText != "" {
 		if timeline, err = parseTimeline(timelineText); err != nil {
 			return nil, err
 		}
 	}
-	err = s.useSnapshot(ctx, func(snapshot *postgres.Snapshot) error {
-		start := postgres.Position{Timeline: cmp.Or(timeline, snapshot.GetEnd().Timeline), LSN: lsn}
+	err = s.useSnapshot(ctx, func(snapshot *logview.Snapshot) error {
+		start := walformat.Position{Timeline: cmp.Or(timeline, snapshot.GetEnd().Timeline), LSN: lsn}
 		decoder, offset, err := snapshot.Seek(ctx, start)
 		if err == nil {
 			started = &stream{session: s, start: start, decoder: decoder, offset: offset, walEnd: uint64(snapshot.GetEnd().LSN)}
@@ -133,12 +134,12 @@ func (s *session) startStream(ctx context.Context, lsn postgres.LSN, timelineTex
 	return started, err
 }
 
-func parseTimeline(text string) (postgres.Timeline, error) {
+func parseTimeline(text string) (walformat.Timeline, error) {
 	timeline, err := strconv.ParseUint(text, 10, 32)
 	if err != nil || timeline == 0 {
 		return 0, newError(stateSyntaxError, "the timeline is %.20s, expected 1 to 4294967295", text)
 	}
-	return postgres.Timeline(timeline), nil
+	return walformat.Timeline(timeline), nil
 }
 
 // column is one value of a result, in text format. A nil value is NULL.
@@ -153,7 +154,7 @@ func newTextColumn(name string, value any) column {
 	return column{name: name, typeID: pgtype.TextOID, typeBytes: -1, value: fmt.Append([]byte{}, value)}
 }
 
-func newTimelineColumn(name string, timeline postgres.Timeline) column {
+func newTimelineColumn(name string, timeline walformat.Timeline) column {
 	return column{name: name, typeID: pgtype.Int8OID, typeBytes: 8, value: fmt.Append(nil, timeline)}
 }
 

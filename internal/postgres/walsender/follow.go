@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -42,7 +42,7 @@ func (s *stream) sendWAL(ctx context.Context) error {
 			return err
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case errors.Is(err, postgres.ErrMismatch) || errors.Is(err, client.ErrDiverged) || time.Since(lastServed) > outageTimeout:
+		case errors.Is(err, walformat.ErrMismatch) || errors.Is(err, client.ErrDiverged) || time.Since(lastServed) > outageTimeout:
 			return newError(stateNotInPrerequisite, "cannot read the WAL at %s: %v", s.decoder.GetNextLSN(), err)
 		case !errors.Is(err, errBetterSource):
 			failures[node] = time.Now()

@@ -1,7 +1,7 @@
 // Package walsender serves PostgreSQL's physical replication protocol from the
 // WAL that a log has saved, so that replicas need no connection to their primary.
 //
-// Each connection is a session, which answers commands from a postgres.Snapshot
+// Each connection is a session, which answers commands from a logview.Snapshot
 // of one node, and streams with a reader of its own. One monitor polls the
 // cluster's status, for the revocations and for the choice of that node.
 // Nothing is stored, and nothing that a replica reports reaches the log.

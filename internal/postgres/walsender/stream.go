@@ -11,7 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -30,8 +31,8 @@ var postgresEpoch = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 // one reads the replica's messages, and run sends the keepalives.
 type stream struct {
 	*session
-	start   postgres.Position
-	decoder *postgres.Decoder
+	start   walformat.Position
+	decoder *logview.Decoder
 	// offset is that of the first record to read. Once one is read, cursor replaces it.
 	offset client.Offset
 	cursor client.Cursor

@@ -1,0 +1,2 @@
+// Package basebackup verifies base backups, and finds the log that one needs.
+package basebackup

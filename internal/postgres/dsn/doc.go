@@ -1,0 +1,2 @@
+// Package dsn turns libpq connection strings into connection settings.
+package dsn

@@ -1,0 +1,441 @@
+package fence
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/postgres/datadir"
+	"github.com/epochlog/epochlog/internal/postgres/dsn"
+	"github.com/epochlog/epochlog/internal/postgres/lineage"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+const (
+	fenceApplicationName = "epochlog fence"
+	replayPollInterval   = 100 * time.Millisecond
+	// stoppingTimeout is how long the fence waits for the end of a shutdown. It outlasts one attempt of the receiver, whose report may be that old.
+	stoppingTimeout = 2 * dsn.DefaultConnectTimeout
+	// reconnectTimeout is how long the fence waits for receivers to report. It outlasts an attempt that began in an outage of the log, and the next one.
+	reconnectTimeout = logview.ReportTimeout + 2*wire.ReceiverReportInterval
+	// maxCheckAge is how long saving and replaying may take before the old primary is checked again.
+	maxCheckAge = time.Second
+	// replayStallTimeout is how long a replica may replay nothing and receive nothing before its walreceiver is restarted.
+	// It doubles with each restart, since the next one must connect and receive its segment from the start.
+	replayStallTimeout = 500 * time.Millisecond
+)
+
+// ErrNotFenced marks a failure of Fence that saved no fence.
+var ErrNotFenced = errors.New("nothing was fenced")
+
+// Options configures Fence.
+type Options struct {
+	// DSN, if set, is the libpq connection string of the replica that will be promoted.
+	DSN string
+	// ApplicationName is the receiver's name in synchronous_standby_names.
+	ApplicationName string
+	// AcceptedNames lists the exceptions that are accepted besides the receiver's.
+	AcceptedNames []string
+}
+
+// State is the log's end, and the timeline that is fenced there.
+type State struct {
+	// Timeline and LSN are the end of the log's WAL.
+	Timeline walformat.Timeline `json:"timeline"`
+	LSN      string             `json:"lsn"`
+	// FencedTimeline is the newest timeline whose servers are refused, or 0.
+	FencedTimeline walformat.Timeline `json:"fenced_timeline"`
+	// UnverifiedReason, if set, says why the receiver could not check the old primary, which the options have accepted.
+	UnverifiedReason string `json:"unverified_reason,omitempty"`
+}
+
+func getFenceState(a *logview.View) State {
+	return State{Timeline: a.Last.Timeline, LSN: a.Last.GetEnd().LSN.String(), FencedTimeline: a.Fence.Timeline}
+}
+
+// Fence saves a record after which the log takes no WAL from a server on the
+// current timeline, so that server's commits no longer return. If options names
+// a replica, Fence then waits until it has replayed all WAL in the log.
+//
+// The record is appended without a condition, so a busy receiver cannot starve
+// it. A receiver's appends are conditional on their offsets: each one after the
+// fence is refused, and the receiver finds the fence when it rereads the log's end.
+func Fence(ctx context.Context, logClient *client.Client, options Options) (State, error) {
+	var candidate *replica
+	a, err := OpenLastSection(ctx, logClient)
+	var oldPrimary *wire.ReceiverStatus
+	if err == nil {
+		oldPrimary, err = checkOldPrimary(ctx, logClient, &options)
+	}
+	checkedAt := time.Now()
+	if err == nil && options.DSN != "" {
+		if candidate, err = connectReplica(ctx, options.DSN); err == nil {
+			defer candidate.Conn.Conn().Close()
+			err = candidate.checkPromotable(ctx, a, options)
+		}
+	}
+	if err != nil {
+		return State{}, fmt.Errorf("%w: %w", ErrNotFenced, err)
+	}
+	added := logview.Fence{Timeline: a.Last.Timeline, LogTime: math.MaxUint64} // The append sets that time.
+	if candidate != nil {
+		// The replica may follow a promoted server that no receiver has reached yet.
+		added = logview.Fence{Timeline: max(added.Timeline, candidate.Flushed.Timeline), Time: candidate.time}
+	}
+	appendStartedAt := time.Now()
+	if a.Fence.Merge(added) != a.Fence {
+		if _, err := logClient.Append(ctx, logview.EncodeFence(a.Database, added)); err != nil {
+			return State{}, fmt.Errorf("save the fence: %w", err)
+		}
+	}
+	hadOutage := time.Since(appendStartedAt) > reconnectTimeout
+	confirmReplay := func() (State, error) {
+		state, err := awaitReplay(ctx, logClient, added.Timeline, candidate)
+		if err == nil && candidate != nil {
+			err = candidate.checkExceptions(ctx, a, options) // The WAL that it has replayed since may have changed a default.
+		}
+		return state, err
+	}
+	state, err := confirmReplay()
+	if err == nil && time.Since(checkedAt) > maxCheckAge {
+		if err = recheckOldPrimary(ctx, logClient, options, hadOutage); err == nil {
+			state, err = confirmReplay()
+		}
+	}
+	state.UnverifiedReason = oldPrimary.UnverifiedReason
+	if err != nil {
+		return state, fmt.Errorf("do not promote: %w; to abort the promotion and let the old primary commit again, run `epochlog postgres fence --lift`", err)
+	}
+	return state, nil
+}
+
+// OpenLastSection is openArchive, but needs no other node than the primary if that stores the whole last section.
+func OpenLastSection(ctx context.Context, logClient *client.Client) (*logview.View, error) {
+	bounds, primary, err := logview.DescribeLog(ctx, logview.RemoteLog{Client: logClient})
+	if err != nil {
+		return nil, err
+	}
+	a, err := logview.OpenSuffix(ctx, logview.RemoteLog{Client: logClient}, bounds, primary.FirstStoredOffset)
+	if a != nil && a.IsSuffix && a.Last.SectionOffset < a.FirstOffset {
+		return logview.OpenView(ctx, logClient, logview.Source{})
+	}
+	return a, err
+}
+
+// checkOldPrimary fails unless the last check, by a receiver or else by this process, has found that a fence would stop every COMMIT.
+// It adds the exceptions that are accepted for the receiver to options.
+func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Options) (*wire.ReceiverStatus, error) {
+	reporter := logClient.NewReceiverReporter()
+	defer reporter.Close()
+	report := &wire.ReceiverStatus{State: wire.ReceiverQuery}
+	var probe pgserver.PrimaryProbe
+	for startedAt := (time.Time{}); report.State == wire.ReceiverQuery; {
+		var err error
+		queriedAt := time.Now()
+		if report, err = logview.QueryPrimary(ctx, reporter, wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: report.CheckID}); err != nil {
+			return nil, fmt.Errorf("ask the log's primary for the receiver's report: %w", err)
+		}
+		// An outage of the log before its first answer gives a receiver no time to reconnect.
+		if startedAt = cmp.Or(startedAt, time.Now()); report.State == wire.ReceiverQuery || report.State == wire.ReceiverStreaming && report.CheckID != 0 {
+			continue
+		}
+		// The receiver that made the last check may have ended.
+		a, err := OpenLastSection(ctx, logClient)
+		if err != nil {
+			return nil, err
+		}
+		stored, _, err := a.ReadSourceState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		primary, err := logview.RemoteLog{Client: logClient}.DescribePrimary(ctx)
+		if err != nil {
+			return nil, err
+		}
+		isShutDown := a.EndsWithShutdown(ctx)
+		checkSource(ctx, &probe, a, stored, *options)
+		if err := probe.StoreResult(ctx, logview.RemoteLog{Client: logClient}, a, &stored); errors.Is(err, client.ErrConflict) {
+			report.State = wire.ReceiverQuery
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("save the check of the old primary: %w", err)
+		}
+		stored.MergeInto(report, isShutDown)
+		MergeUnconfirmed(a, report, stored)
+		isUndecided := probe.MergeInto(report, stored.Host, isShutDown)
+		// Without that answer, a shutdown or a node that has run since the last WAL or repeated check, nothing shows that the log could store each result.
+		isSilent := stored.Host != "" && !isShutDown && !probe.HasAnswer
+		if isSilent && !slices.Contains(report.CheckedHosts, stored.Host) {
+			if err := mergeOutage(ctx, a, report, stored.Host, primary.UnattachedStartTime); err != nil {
+				return nil, err
+			}
+		}
+		// A receiver that is reconnecting may be all that knows the last settings of a server that does not answer.
+		mayBeReconnecting := len(report.ListedHosts) == 0 || report.ReportingDuration < reconnectTimeout
+		isAwaitingReport := isSilent && mayBeReconnecting && queriedAt.Sub(startedAt) < reconnectTimeout
+		if isAwaitingReport || (isUndecided || !isShutDown && slices.Contains(report.StoppingHosts, stored.Host)) && time.Since(startedAt) < stoppingTimeout {
+			report.State = wire.ReceiverQuery
+			wait.Sleep(ctx, replayPollInterval)
+		}
+	}
+	options.AcceptedNames = slices.Concat(options.AcceptedNames, report.AcceptedNames)
+	normalizeUnverified(report)
+	return report, refuseExceptions("a fence may not stop the old primary's commits", report.Exceptions, options.AcceptedNames)
+}
+
+// normalizeUnverified gives report both an UnverifiedReason and unverifiedException, if it has either.
+func normalizeUnverified(report *wire.ReceiverStatus) {
+	if index := slices.IndexFunc(report.Exceptions, func(exception wire.AsyncException) bool { return exception.Name == logview.UnverifiedException }); index >= 0 {
+		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, report.Exceptions[index].Reason)
+	} else if report.UnverifiedReason != "" {
+		report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: logview.UnverifiedException, Reason: report.UnverifiedReason})
+	}
+}
+
+// mergeOutage makes report unverified if the log's primary started, at startTime, after the last check of host that the log has stored.
+func mergeOutage(ctx context.Context, a *logview.View, report *wire.ReceiverStatus, host string, startTime time.Time) error {
+	if !startTime.After(a.LastTime) {
+		return nil
+	}
+	checkTime, err := a.FindLastCheckTime(ctx)
+	if err == nil && startTime.After(checkTime) {
+		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("the log's primary has restarted since its last WAL and stored check, "+
+			"and %s does not answer, so its settings may have changed during an outage of the log", host))
+	}
+	return err
+}
+
+// recheckOldPrimary finds a setting that has changed while the fence waited. A failover often stops or restarts the old primary
+// at this point, so `unverified` counts only if hadOutage, during which the log could store no result.
+func recheckOldPrimary(ctx context.Context, logClient *client.Client, options Options, hadOutage bool) error {
+	if !hadOutage {
+		options.AcceptedNames = append(slices.Clone(options.AcceptedNames), logview.UnverifiedException)
+	}
+	_, err := checkOldPrimary(ctx, logClient, &options)
+	return err
+}
+
+func refuseExceptions(consequence string, exceptions []wire.AsyncException, acceptedNames []string) error {
+	unaccepted := (&wire.ReceiverStatus{Exceptions: exceptions, AcceptedNames: acceptedNames}).ListUnaccepted()
+	if len(unaccepted) == 0 {
+		return nil
+	}
+	var flags []string
+	for _, exception := range unaccepted {
+		flags = append(flags, "--accept-async", datadir.ShellQuote(exception.Name))
+	}
+	return fmt.Errorf("%s: %s; correct that, or to accept the loss of such commits, pass %s", consequence, wire.DescribeExceptions(unaccepted), strings.Join(flags, " "))
+}
+
+// awaitReplay returns once timeline is fenced and candidate, if not nil, has
+// replayed the log. It confirms the log's end after the replica has reached it.
+func awaitReplay(ctx context.Context, logClient *client.Client, timeline walformat.Timeline, candidate *replica) (State, error) {
+	var replayedEnd walformat.Position
+	for {
+		a, err := OpenLastSection(ctx, logClient)
+		switch {
+		case err != nil:
+			return State{}, err
+		case a.Last.Timeline > timeline:
+			return State{}, fmt.Errorf("another server was promoted, and the log has moved from timeline %d to %d", timeline, a.Last.Timeline)
+		case a.Fence.Timeline < timeline:
+			return State{}, fmt.Errorf("the fence of timeline %d was lifted", timeline)
+		case candidate == nil || replayedEnd == a.Last.GetEnd():
+			return getFenceState(a), nil
+		}
+		if err := candidate.awaitEnd(ctx, a); err != nil {
+			return State{}, err
+		}
+		replayedEnd = a.Last.GetEnd()
+	}
+}
+
+// LiftFence lets servers on the log's timeline append again. No returned COMMIT
+// is at risk if one was promoted meanwhile: its commits wait for a receiver,
+// which refuses it once the log has a record that it lacks.
+func LiftFence(ctx context.Context, logClient *client.Client) (State, error) {
+	a, err := OpenLastSection(ctx, logClient)
+	if err != nil {
+		return State{}, err
+	}
+	if a.Fence.Timeline != 0 {
+		// The condition keeps this from lifting a fence that it has not seen.
+		if _, err := logClient.AppendAt(ctx, a.EndOffset, logview.EncodeMarker(a.Database, logview.KindLift, a.Fence.Timeline)); err != nil {
+			return State{}, fmt.Errorf("lift the fence: %w", err)
+		}
+		a.Fence = logview.Fence{}
+	}
+	return getFenceState(a), nil
+}
+
+// replica is a hot standby, on a connection that takes both SQL and replication commands.
+type replica struct {
+	pgserver.Server
+	replayedLSN walformat.LSN
+	time        walformat.UnixMicroseconds
+}
+
+func connectReplica(ctx context.Context, connectionString string) (*replica, error) {
+	config, err := dsn.Parse(connectionString)
+	if err != nil {
+		return nil, err
+	}
+	config.RuntimeParams["application_name"], config.ValidateConnect = fenceApplicationName, nil
+	connected, err := pgserver.ConnectSQL(ctx, pgserver.Host{Config: config, DSN: connectionString})
+	return &replica{Server: *connected}, err
+}
+
+// readProgress reads the replay position before the timeline, so that the
+// position is always within the timeline's history.
+func (r *replica) readProgress(ctx context.Context) error {
+	row, err := r.QueryRow(ctx, "SELECT pg_catalog.pg_is_in_recovery(), pg_catalog.pg_last_wal_replay_lsn(), (extract(epoch FROM pg_catalog.now()) * 1000000)::bigint", 3)
+	if err != nil {
+		return err
+	}
+	if string(row[0]) != "t" {
+		return errors.New("the server is not in recovery, so it is not a replica that can be promoted")
+	}
+	if r.replayedLSN, err = pglogrepl.ParseLSN(string(row[1])); err != nil {
+		return err
+	}
+	if _, err := fmt.Sscan(string(row[2]), &r.time); err != nil {
+		return err
+	}
+	return r.Describe(ctx)
+}
+
+// checkPromotable refuses a replica that would, once promoted, return a COMMIT
+// that the log lacks, or be unable to continue the log.
+func (r *replica) checkPromotable(ctx context.Context, a *logview.View, options Options) error {
+	if err := r.readProgress(ctx); err != nil {
+		return err
+	}
+	if err := a.CheckSystemID(r.SystemID); err != nil {
+		return err
+	}
+	if err := r.checkExceptions(ctx, a, options); err != nil {
+		return err
+	}
+	if err := checkPatroni(ctx, r.Conn, options.ApplicationName); err != nil {
+		return err
+	}
+	if isCurrent, err := r.hasReplayed(ctx, a); !isCurrent {
+		return err
+	}
+	return r.checkWALAfter(ctx, a.Last.GetEnd().LSN)
+}
+
+// checkExceptions fails unless every configured default makes a COMMIT wait for the receiver after the promotion.
+func (r *replica) checkExceptions(ctx context.Context, a *logview.View, options Options) error {
+	current, err := r.ReadSettings(ctx)
+	if err != nil {
+		return err
+	}
+	// A default of this connection's own role or database hides the server's value.
+	hiding, err := r.QueryRows(ctx, "SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'synchronous_commit' AND source IN ('global', 'database', 'user', 'database user')")
+	if len(hiding) > 0 {
+		current, err = pgserver.FetchSettings(ctx, r.Host)
+	}
+	if err != nil {
+		return err
+	}
+	if err := current.CheckSynchronous(options.ApplicationName); err != nil {
+		return fmt.Errorf("after this replica's promotion, %w", err)
+	}
+	exceptions, err := r.ListExceptions(ctx, current, options.ApplicationName, func(pgserver.StandbyConnection) bool { return false })
+	if err != nil {
+		return err
+	}
+	state, _, err := a.ReadSourceState(ctx)
+	if err != nil {
+		return err
+	}
+	backends, err := pgserver.FindBackends(ctx, state.ListAsyncDefaults(), &r.Server)
+	if err != nil {
+		return err
+	}
+	remaining, err := backends.UpdateBackends(ctx, &r.Server, exceptions)
+	if err != nil {
+		return err
+	}
+	return refuseExceptions("after this replica's promotion, some commits would not wait for the log", slices.Concat(exceptions, remaining), options.AcceptedNames)
+}
+
+// checkWALAfter fails if the replica is ahead of end and cannot send the WAL from
+// there. Only streaming tells that to a role without further privileges.
+func (r *replica) checkWALAfter(ctx context.Context, end walformat.LSN) error {
+	if r.replayedLSN <= end {
+		return nil
+	}
+	if _, err := r.ReadWAL(ctx, end, end+1); err != nil {
+		return fmt.Errorf("the log ends at %s, and the replica, which is at %s, cannot supply the WAL in between; "+
+			"let the receiver catch up from the primary, or promote another replica: %w", end, r.replayedLSN, err)
+	}
+	return nil
+}
+
+// hasReplayed reports whether the replica has replayed every whole record of the
+// archive. It fails if the replica never can.
+func (r *replica) hasReplayed(ctx context.Context, a *logview.View) (bool, error) {
+	if !r.History.DescendsFrom(a.History) {
+		if !a.History.DescendsFrom(r.History) || r.replayedLSN > a.History[len(r.History)-1].End {
+			return false, fmt.Errorf("%w: the replica, at %s on timeline %d, is on another branch than the log's timeline %d",
+				walformat.ErrMismatch, r.replayedLSN, r.Flushed.Timeline, a.Last.Timeline)
+		}
+		return false, nil
+	}
+	last := r.History[len(a.History)-1]
+	if reached := max(min(r.replayedLSN, last.End), last.Begin); r.replayedLSN < min(last.Begin, last.End) {
+		return false, nil
+	} else if isBehind, err := a.HasRecordAfter(ctx, reached, r.PageBytes); err != nil {
+		return false, err
+	} else if !isBehind {
+		// It may have followed another server with the same timeline.
+		_, err := lineage.CompareWAL(ctx, a, &r.Server, walformat.Position{Timeline: a.Last.Timeline, LSN: min(reached, a.Last.GetEnd().LSN)})
+		return err == nil, err
+	}
+	if r.replayedLSN >= last.End {
+		return false, fmt.Errorf("%w: it ends at %s, but the replica left that timeline at %s and lacks transactions that may have committed", walformat.ErrMismatch, a.Last.GetEnd(), last.End)
+	}
+	return false, nil
+}
+
+// awaitEnd reads the log only when the replica's position has stopped changing.
+func (r *replica) awaitEnd(ctx context.Context, a *logview.View) error {
+	var checked walformat.Position
+	for watchdog := newWALReceiverWatchdog(time.Now()); ; {
+		previousLSN := r.replayedLSN
+		err := r.readProgress(ctx)
+		if current := (walformat.Position{Timeline: r.Flushed.Timeline, LSN: r.replayedLSN}); err == nil && current != checked && (current.LSN == previousLSN || current.LSN >= a.Last.GetEnd().LSN) {
+			var isDone bool
+			if isDone, err = r.hasReplayed(ctx, a); isDone {
+				return nil
+			}
+			checked = current
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("the replica has replayed up to %s, and the log ends at %s (it needs `postgres serve` or restore-wal as a source of WAL, "+
+				"and a recovery that is not paused, delayed or held up by a query): %w",
+				r.replayedLSN, a.Last.GetEnd(), context.Cause(ctx))
+		} else if err != nil {
+			return err
+		}
+		if processID, title := findWALReceiver(r.Conn); watchdog.isStalled(time.Now(), r.replayedLSN, title) {
+			_ = syscall.Kill(processID, syscall.SIGTERM) // If it fails, the fence waits for the walreceiver's own end.
+		}
+		wait.Sleep(ctx, replayPollInterval)
+	}
+}

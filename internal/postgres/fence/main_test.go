@@ -1,0 +1,9 @@
+package fence
+
+import (
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -1,0 +1,2 @@
+// Package logtest writes synthetic WAL to a log, for tests.
+package logtest

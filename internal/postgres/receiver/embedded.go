@@ -1,0 +1,138 @@
+package receiver
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/network/poller"
+	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+const (
+	// permanentRetryDelay follows a failure that an operator must correct, since a node never gives up.
+	permanentRetryDelay = 2 * time.Second
+	// loginCheckInterval is how often a synchronous standby of the log tests its login.
+	loginCheckInterval = 30 * time.Second
+)
+
+// Host is the data node in which RunEmbedded runs. node.Replica documents the methods.
+type Host interface {
+	GetConfiguration() *topology.Configuration
+	GetLocation() wire.Location
+	SubscribeToLocation() <-chan struct{}
+
+	GetBounds(context.Context) (wire.Bounds, error)
+	Read(context.Context, wire.ReadRequest, wire.ReadSink) error
+	RunWALReader(conn *poller.Conn, read func() error) error
+	StartWALAppend(message wire.Append, records [][]byte, done func(*wire.AppendResult)) error
+	ReleaseProducer(ids.ProducerID)
+
+	ReportReceiver(context.Context, wire.ReceiverStatus) (*wire.ReceiverStatus, error)
+	ForgetReceiver()
+}
+
+// duty is what the configuration asks of one node. It is zero if that is nothing.
+type duty struct {
+	database  *topology.Database
+	isPrimary bool
+	// isCompressing follows wan_compression, which is turned off to keep sizes independent of content.
+	isCompressing bool
+	// timeout bounds both a silence between the receiver and the database, and a stall of the log.
+	// So a primary that is frozen or cut off has lost the slot when the witnesses replace it.
+	timeout time.Duration
+}
+
+func findDuty(host Host, name string) duty {
+	configuration := host.GetConfiguration()
+	if configuration == nil || configuration.Database == nil {
+		return duty{}
+	}
+	if member := configuration.FindMemberByName(name); member == nil || !configuration.IsInCommitSet(member.ID) {
+		return duty{}
+	}
+	policy := &configuration.Policy
+	return duty{configuration.Database, host.GetLocation().IsPrimary, policy.WANCompression, max(policy.FailureTimeout, pgserver.MinEmbeddedTimeout)}
+}
+
+func (d duty) isEqual(other duty) bool {
+	return d.database.IsEqual(other.database) && d.isPrimary == other.isPrimary && d.isCompressing == other.isCompressing && d.timeout == other.timeout
+}
+
+// RunEmbedded receives the WAL of the configuration's database while host, the node with the
+// given name, is the log's primary. While it is a synchronous standby, it tests that it could.
+// It returns when ctx ends.
+func RunEmbedded(ctx context.Context, host Host, name string, logger *slog.Logger) {
+	for ctx.Err() == nil {
+		current := findDuty(host, name)
+		dutyCtx, cancel := context.WithCancel(ctx)
+		var workers sync.WaitGroup
+		if current.database != nil {
+			reports := newReporter(host)
+			reports.status.Database = current.database
+			if current.isPrimary {
+				workers.Go(func() { current.receiveWAL(dutyCtx, host, reports, logger) })
+			} else {
+				reports.setProblem(wire.ReceiverStandby, nil)
+				workers.Go(func() { current.watchLogin(dutyCtx, reports) })
+			}
+			workers.Go(func() { reports.reportPeriodically(dutyCtx) })
+		}
+		for changed := host.SubscribeToLocation(); findDuty(host, name).isEqual(current) && wait.Receive(ctx, changed); {
+			changed = host.SubscribeToLocation()
+		}
+		cancel()
+		workers.Wait()
+		host.ForgetReceiver()
+	}
+}
+
+// listDSNs leaves the password and the TLS files to libpq's environment variables and default paths.
+func (d duty) listDSNs() (dsns []string) {
+	parameters := url.Values{"sslmode": {d.database.SSLMode}, "wal_sender_timeout": {fmt.Sprint(d.timeout.Milliseconds())}}
+	for _, host := range d.database.Hosts {
+		dsn := url.URL{Scheme: "postgres", User: url.User(d.database.User), Host: host, Path: "replication", RawQuery: parameters.Encode()}
+		dsns = append(dsns, dsn.String())
+	}
+	return dsns
+}
+
+func (d duty) receiveWAL(ctx context.Context, host Host, reports *reporter, logger *slog.Logger) {
+	options := ReceiveOptions{Slot: d.database.Slot, ApplicationName: d.database.ApplicationName, AcceptedNames: d.database.AcceptedNames, Logger: logger}
+	r := &receiver{options: options, log: embeddedLog{host}, reports: reports, stallTimeout: d.timeout, isCompressing: d.isCompressing}
+	for ctx.Err() == nil {
+		r.noteFailure(r.run(ctx, d.listDSNs()...), 0)
+		wait.Sleep(ctx, permanentRetryDelay)
+	}
+}
+
+func (d duty) watchLogin(ctx context.Context, reports *reporter) {
+	for ctx.Err() == nil {
+		err := d.checkLogin(ctx)
+		if reports.setProblem(wire.ReceiverStandby, err); err == nil {
+			wait.Sleep(ctx, loginCheckInterval)
+		} else {
+			wait.Sleep(ctx, permanentRetryDelay)
+		}
+	}
+}
+
+func (d duty) checkLogin(ctx context.Context) error {
+	hosts, err := pgserver.ParseHosts(d.listDSNs(), "login check of "+d.database.ApplicationName)
+	if err != nil {
+		return err
+	}
+	failures := make(pgserver.HostErrors, len(hosts))
+	conn, _ := pgserver.ConnectFirstHost(ctx, hosts, failures)
+	if conn == nil {
+		return failures
+	}
+	return conn.Close(ctx)
+}

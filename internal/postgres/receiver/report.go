@@ -1,0 +1,111 @@
+package receiver
+
+import (
+	"context"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+// reporter tells the log's primary what a receiver is doing. It is safe for concurrent use.
+type reporter struct {
+	sink    logview.ReportSink
+	changes chan struct{}
+	// checkRequests is notified when the log's primary replies with a new checkID or standbyConnectTime.
+	checkRequests chan struct{}
+	checkID       atomic.Uint64
+	// standbyConnectTime is the StandbyConnectTime of the latest reply, in Unix microseconds.
+	standbyConnectTime atomic.Int64
+	keepalive          atomic.Pointer[keepaliveReceipt]
+	// serverLSN is the end of the server's WAL, and savedLSN that of the log's.
+	serverLSN, savedLSN atomic.Uint64
+
+	mutex  sync.Mutex
+	status wire.ReceiverStatus
+}
+
+// keepaliveReceipt shows that the server was alive at a time, and after a request for a check.
+type keepaliveReceipt struct {
+	receivedAt time.Time
+	checkID    uint64
+}
+
+func (r *reporter) getSavedLSN() walformat.LSN { return walformat.LSN(r.savedLSN.Load()) }
+
+// recordKeepalive does not block.
+func (r *reporter) recordKeepalive() {
+	receipt := &keepaliveReceipt{time.Now(), r.checkID.Load()}
+	if previous := r.keepalive.Swap(receipt); previous == nil || previous.checkID != receipt.checkID {
+		wait.Notify(r.changes)
+	}
+}
+
+func newReporter(sink logview.ReportSink) *reporter {
+	return &reporter{sink: sink, changes: make(chan struct{}, 1), checkRequests: make(chan struct{}, 1), status: wire.ReceiverStatus{State: wire.ReceiverDetached}}
+}
+
+// updateStatus reports the result of edit at once, if that differs.
+func (r *reporter) updateStatus(edit func(*wire.ReceiverStatus)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.status
+	if edit(&r.status); !reflect.DeepEqual(r.status, previous) {
+		wait.Notify(r.changes)
+	}
+}
+
+// setProblem reports that the receiver is not streaming. err may be nil.
+func (r *reporter) setProblem(state wire.ReceiverState, err error) {
+	r.updateStatus(func(status *wire.ReceiverStatus) {
+		status.State, status.Problem, status.Server, status.Timeline = state, pgserver.DescribeProblem(err), "", 0
+		if state == wire.ReceiverSpare {
+			// Another receiver checks the server from now on.
+			status.Exceptions, status.UnverifiedReason, status.RefusingHosts, status.StoppingHosts, status.CheckedHosts = nil, "", nil, nil, nil
+		}
+	})
+}
+
+// sendReport reports whether another receiver is streaming, which only a spare is told.
+func (r *reporter) sendReport(ctx context.Context) (hasOtherReceiver bool) {
+	ctx, cancel := context.WithTimeout(ctx, logview.ReportTimeout)
+	defer cancel()
+	r.mutex.Lock()
+	status := r.status
+	r.mutex.Unlock()
+	if serverLSN := r.serverLSN.Load(); status.State == wire.ReceiverStreaming {
+		status.AheadBytes = serverLSN - min(serverLSN, r.savedLSN.Load())
+	}
+	if keepalive := r.keepalive.Load(); keepalive != nil {
+		status.KeepaliveCheckID = keepalive.checkID
+	}
+	// The receiver logs a log that it cannot reach, and `status` shows a report that is missing.
+	other, err := r.sink.ReportReceiver(ctx, status)
+	if err != nil {
+		return false
+	}
+	connectTime := max(0, other.StandbyConnectTime.UnixMicro())
+	hasNewConnection := r.standbyConnectTime.Swap(connectTime) != connectTime
+	if r.checkID.Swap(other.CheckID) != other.CheckID || hasNewConnection {
+		wait.Notify(r.checkRequests)
+	}
+	return other.State == wire.ReceiverStreaming
+}
+
+// reportPeriodically runs until ctx ends.
+func (r *reporter) reportPeriodically(ctx context.Context) {
+	for ticks := time.Tick(wire.ReceiverReportInterval); ctx.Err() == nil; {
+		r.sendReport(ctx)
+		select {
+		case <-ticks:
+		case <-r.changes:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,2 @@
+// Package restore rebuilds WAL files and data directories from the log.
+package restore
