@@ -10,6 +10,7 @@ has the current figures.
 | **Replication** | |
 | [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine? |
 | [host-and-replica](host-and-replica.md) | How does a replica run without I/O, under a host? |
+| [disk-id](disk-id.md) | How do the witnesses tell an emptied disk from an intact one? |
 | [host-store](host-store.md) | How do the logs of a host share a journal, a cache, free space and one committer? |
 | [commit-path](commit-path.md) | What did one polling committer, a journal and reserved cores each gain, and what is left? |
 | [write-path](write-path.md) | What did pollers, inline sends and spinning each gain? |
@@ -233,7 +234,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Lagging nodes used up the timeout of a read with MinOffset (partly open)](bugs/bug-min-offset-spends-timeout-on-lagging-nodes.md)
 - [Three misleading reports of lost or cold log](bugs/bug-misleading-archive-reports.md)
 - [A rolling upgrade could stop an attached database](bugs/bug-mixed-releases-stop-the-database.md)
-- [A first primary that had stored nothing counts as emptied (open)](bugs/bug-new-node-counts-as-emptied.md)
+- [A first primary that had stored nothing counts as emptied](bugs/bug-new-node-counts-as-emptied.md)
 - [A name that is not UTF-8 lost its exception with a new receiver](bugs/bug-non-utf8-name-loses-its-exception.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bugs/bug-object-read-error-taken-for-outage.md)
 - [An exception that the receiver had read was not stored](bugs/bug-observed-exception-is-not-stored.md)

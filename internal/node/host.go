@@ -104,7 +104,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		return nil, err
 	}
 	err = h.store.ListLogs()[0].RunEssentialWrite(func() (err error) {
-		h.identities, err = replication.LoadIdentity(h.store.GetFS(), process.DataDirectory, process.Cluster, process.Name)
+		h.identities, err = replication.LoadIdentity(h.store.GetFS(), process.DataDirectory, process.Cluster, process.Name, ids.NewDiskID())
 		return err
 	})
 	if err == nil {

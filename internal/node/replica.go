@@ -56,12 +56,13 @@ func (h *Host) newReplica(log *wal.Log) *Replica {
 	r.core = replication.NewNode(replication.Options{
 		Self:               wire.Endpoint{Name: process.Name, Address: process.Address},
 		Boot:               h.boot,
+		Disk:               h.identities.GetDiskID(),
 		Identity:           h.identities.GetIdentity(log.GetID()),
 		Witnesses:          process.Witnesses,
 		Log:                log,
 		SavedPointInterval: savedPointInterval,
 		StripeBytes:        stripeBytes,
-		DiskID:             identifyDisk(process.DataDirectory),
+		DeviceID:           identifyDisk(process.DataDirectory),
 		Logger:             h.logger,
 	}, h.startedAt)
 	r.linkEnd = links.Replica{

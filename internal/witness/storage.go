@@ -27,7 +27,7 @@ import (
 const (
 	// FormatVersion is the version of the witness's file. Later ones have the framing of
 	// version 2, and each has fields that an earlier reader would drop.
-	FormatVersion = 5
+	FormatVersion = 6
 
 	fileMagic    = "epochlog witness"
 	logFileName  = "raft.log"

@@ -21,7 +21,7 @@ type stubNode struct {
 }
 
 func (n *stubNode) restart(boot ids.BootID) {
-	n.report.Process, n.report.Confirmed, n.report.Healthy = topology.Process{Boot: boot}, false, true
+	n.report.Process, n.report.Confirmed, n.report.Healthy = topology.Process{Boot: boot, Disk: "disk"}, false, true
 	n.epochAtStart = n.cluster.newest.Epoch
 }
 

@@ -1,5 +1,7 @@
 # A member with an emptied disk counted as an intact copy beside a damaged log
 
+[Disk IDs](../disk-id.md) have replaced `has_lost_log`.
+
 **Found by** a model reviewer of [the previous fix](bug-cut-log-is-trusted-too-much.md).
 
 **Symptom.** With `sync_standbys = 1`, the primary returned with an empty disk and the standby with a flipped bit. Acknowledged records were lost without an override, in two ways:

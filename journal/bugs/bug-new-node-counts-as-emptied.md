@@ -1,4 +1,4 @@
-# A first primary that had stored nothing counts as emptied (open)
+# A first primary that had stored nothing counts as emptied
 
 **Found by:** the simulator, in 2 of 7,400 seeds.
 
@@ -8,7 +8,6 @@ They also wait if that standby's host is lost, and then say that it must report 
 
 **Cause:** The primary restarted with no configuration and no log, and so reported [`has_lost_log`](bug-emptied-disk-replaces-damaged-log.md).
 
-**Why it is open:** Had those records been saved and the primary's disk emptied, the nodes would report the same, and an appointment would lose them. So the witnesses must wait.
-A primary that ships and proposes nothing until it has stored its appointment might avoid that state. That was not tried.
+**Fix:** [Disk IDs](../disk-id.md). The first appointment records the ID that each member stored before it reported.
 
-**Test:** `sim.TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne` is marked.
+**Test:** `sim.TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne`.

@@ -1,5 +1,7 @@
 # An outdated witness hid that a disk was emptied
 
+[Disk IDs](../disk-id.md) have replaced `has_lost_log`.
+
 - **Found by:** a model tester of [the fix for emptied disks](bug-emptied-disk-replaces-damaged-log.md).
 - **Symptom:** a synchronous standby returned with an empty disk, and first polled a witness that had missed its entry into the commit set. It then replaced a primary with a damaged log, and 7 acknowledged records were lost.
 - **Cause:** the node set `has_lost_log` only if its first configuration had it in the commit set.

@@ -1,5 +1,7 @@
 # A partial copy was appointed after every disk of the commit set was emptied
 
+[Disk IDs](../disk-id.md) have replaced `has_lost_log`.
+
 **Found by:** a model developer, by reading.
 
 **Symptom:** An emptied member had copied the log up to the saved offset that the witnesses knew, when the last intact disk was emptied too. They appointed it without an override.

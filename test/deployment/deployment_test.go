@@ -101,7 +101,7 @@ func TestInitAndRunProcesses(t *testing.T) {
 	requireResult(t, w.runCommand("", "init", "topology.toml"), 3, "never overwritten")
 	requireResult(t, w.runCommand("", "node", "--config", ".epochlog/witness-1/config.toml"), 1, "is for witness witness-1")
 	requireResult(t, w.runCommand("", "node"), 2, `"config" not set`)
-	requireResult(t, w.runCommand("", "version", "--json"), 0, `"protocol": 5`)
+	requireResult(t, w.runCommand("", "version", "--json"), 0, `"protocol": 6`)
 
 	w.startProcess("witness", "witness-1")
 	node := w.startProcess("node", "main-1", "--profile-directory", "profiles", "--profile-duration", "50ms")

@@ -33,7 +33,7 @@ func TestNodeStopsWhenItsLogIsDeletedAndRefusesAForeignOne(t *testing.T) {
 	}
 	c.AwaitStatus(primary+" has stopped", func(status *admin.Status) bool { return !status.FindMember(primary).Reachable })
 
-	c.Must(errors.Join(c.Kill(primary), wal.StoreOwner(vfs.OS, directory, "foreign")))
+	c.Must(errors.Join(c.Kill(primary), wal.StoreOwner(vfs.OS, directory, wal.Owner{Cluster: "foreign"})))
 	result := c.Run("", "node", "--config", filepath.Join(filepath.Dir(directory), "config.toml"))
 	if result.Status == 0 || !strings.Contains(result.Stderr, "holds the log of cluster foreign") {
 		t.Fatalf("the node gave %v, expected a refusal that names the cluster of the log", result)

@@ -1,18 +1,14 @@
 package sim
 
 import (
-	"bytes"
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
-
-const staleLostLogIssue = "A restart before a write of `node.json` can make an intact node count as emptied"
 
 // restartEmpty starts the stopped node h with an empty disk.
 func restartEmpty(h *host) {
@@ -20,20 +16,20 @@ func restartEmpty(h *host) {
 	h.startProcess()
 }
 
-// The swap that would name the new process of sync1 is not committed.
+// The swap that would name the new process of sync1 is not committed, and its power is cut as soon as it serves reads.
 func TestEmptiedMemberThatHasCaughtUpIsAppointedWithoutAnOverride(t *testing.T) {
 	runScenario(t, func(p *parameters) { forbidRemoteSync(p); useLargeSegments(p) }, func(c *scenario) {
 		c.delayProposals(topology.KindSetCommitSet, time.Hour)
 		c.sync1.killProcess()
 		c.sync1.bytesPerSecond = 50 << 10
 		restartEmpty(c.sync1)
+		c.sync1.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskStoreIdentity: 50 * time.Millisecond}
 		c.waitFor("the emptied standby has caught up", func() bool {
 			report, isComplete := c.sync1.getNode().getStatus().Report, c.sync1.disk.durable.hasPrefix(c.getNewestTimeline().getTip())
-			c.require(isComplete || !report.Confirmed || report.HasLostLog, "HasLostLog is false for a partial copy that ends at offset %d", report.End.Offset)
+			c.require(isComplete || report.ReplacedDisk == "", "ReplacedDisk is set for a partial copy that ends at offset %d", report.End.Offset)
 			return !c.sync1.disk.hasRegressed
 		})
 		removeBandwidthLimit(c.sync1)
-		c.runFor(100 * time.Millisecond)
 		applyToEach([]*host{c.n1, c.sync1, c.sync2}, (*host).cutPower)
 		c.delayControl = nil
 		applyToEach([]*host{c.n1, c.sync2}, restartEmpty)
@@ -44,14 +40,19 @@ func TestEmptiedMemberThatHasCaughtUpIsAppointedWithoutAnOverride(t *testing.T) 
 	})
 }
 
-// hasStoredLostLogFlag reports whether node.json has has_lost_log.
-func (d *disk) hasStoredLostLogFlag() bool {
-	var content []byte
-	d.inspect(func() { content, _ = vfs.ReadFile(d.memory, dataDirectory+"/node.json") })
-	return bytes.Contains(content, []byte(`"has_lost_log"`))
+// readStoredEpoch returns the epoch in node.json, or 0.
+func (d *disk) readStoredEpoch() (epoch ids.Epoch) {
+	d.inspect(func() {
+		var stored replication.Identity
+		err := vfs.ReadDocument(d.memory, dataDirectory+"/node.json", replication.IdentityFormatVersion, &stored)
+		if err == nil && stored.Configuration != nil {
+			epoch = stored.Configuration.Epoch
+		}
+	})
+	return epoch
 }
 
-// Every new node stores has_lost_log. The write that would clear it fails, and n1 restarts before the retry, with every saved record.
+// The write of its appointment fails, and n1 restarts before the retry, with every saved record.
 func TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(seed uint64) *violation {
@@ -64,24 +65,40 @@ func TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart(t *testing.T) {
 			c.startCluster(chosen)
 			c.witnesses = c.listHosts(kindWitness)
 			primary := c.listHosts(kindNode)[0]
-			c.waitFor("n1 has stored has_lost_log", primary.disk.hasStoredLostLogFlag)
+			c.waitFor("n1 has stored a configuration", func() bool { return primary.disk.readStoredEpoch() > 0 })
 			primary.process.failingOperation = vfs.OperationRename
 			c.waitForWrites()
 			c.runFor(500 * time.Millisecond) // The witnesses learn a saved offset. The retry follows the failure by 1 s.
-			c.require(primary.process.hasSeenIOError && primary.disk.hasStoredLostLogFlag(), "no write of node.json has failed, or a retry has cleared has_lost_log")
+			c.require(primary.process.hasSeenIOError && primary.disk.readStoredEpoch() == 1, "no write of node.json has failed, or a retry has succeeded")
 			primary.killProcess()
 			primary.startProcess()
-			c.runFor(10 * time.Second)
-			var err error
-			if status := c.waitForWitnessLeader(c.witnesses...).getWitness().core.GetStatus(); strings.HasSuffix(status.Command, "--allow-data-loss") {
-				err = errors.New(status.WaitingFor)
-			}
-			knownbug.ExpectFailure(t, staleLostLogIssue, "has not caught up since", err)
-			if err != nil {
-				tip := c.getNewestTimeline().getTip()
-				c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
-				c.require(primary.disk.durable.hasPrefix(tip), "the log of n1 lacks saved records")
-			}
+			c.waitForNewTerm()
+			c.waitForWrites()
+		})
+	})
+}
+
+// The witnesses know no saved offset yet, so only the disk's ID shows that records are lost.
+func TestEmptiedOnlyMemberDoesNotStartTheLogAgain(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) *violation {
+		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
+		return c.catchViolation(func() {
+			chosen := newReferenceParameters()
+			useSteadyLoad(&chosen)
+			chosen.nodeSites, chosen.policy.SyncStandbys = []int{0}, 0
+			c.startCluster(chosen)
+			c.witnesses = c.listHosts(kindWitness)
+			primary := c.listHosts(kindNode)[0]
+			c.waitFor("n1 leads", func() bool { return primary.getNode() != nil && primary.getNode().isPrimary })
+			heal := c.partitionHosts([]*host{primary}, c.witnesses)
+			c.waitForWrites()
+			term := c.getNewest().Term
+			restartEmpty(primary)
+			heal()
+			c.runFor(5 * time.Second)
+			c.requireTerm(term)
+			c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
 			c.waitForWrites()
 		})
 	})

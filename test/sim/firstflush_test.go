@@ -1,15 +1,11 @@
 package sim
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 )
 
-// Nothing was saved, and one disk has a flipped bit. But a node that has stored nothing looks like one that was emptied.
+// Nothing was saved, and one disk has a flipped bit. The other has only its ID.
 func TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(seed uint64) *violation {
@@ -34,12 +30,13 @@ func TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne(t *testing.T) {
 			primary.disk.hungUntil = 0
 			standby.damageEachCopy(damaged.Bytes[:16])
 			applyToEach(nodes, (*host).startProcess)
-			c.runFor(10 * time.Second)
-			var err error
-			if status := c.waitForWitnessLeader(c.listHosts(kindWitness)...).getWitness().core.GetStatus(); strings.HasSuffix(status.Command, "--allow-data-loss") {
-				err = errors.New(status.WaitingFor)
-			}
-			knownbug.AllowFailure(t, "A new cluster can need an override although nothing was saved", "restarted with an empty data_directory", err)
+			c.waitUntil(checkProgress, progressTimeout, 100*time.Millisecond, func() string {
+				c.confirmUnsavedDamage()
+				if c.getNewestTimeline().getSavedOffset() == 0 {
+					return "no append has been saved"
+				}
+				return ""
+			})
 		})
 	})
 }

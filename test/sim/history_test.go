@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -348,14 +347,7 @@ func TestLossIsRecordedByAMemberThatHadJustEnteredTheCommitSet(t *testing.T) {
 		added.cutPower()
 		c.n1.wipeDisk()
 		c.requireCount("covered log lost its last copy", 1)
-		hasStaleFlag := added.disk.hasStoredLostLogFlag()
 		applyToEach([]*host{added, replaced, c.n1}, (*host).startProcess)
-		if hasStaleFlag {
-			c.runFor(5 * time.Second)
-			waitingFor := c.waitForWitnessLeader(c.witnesses...).getWitness().core.GetStatus().WaitingFor
-			knownbug.AllowFailure(t, staleLostLogIssue, "has not caught up since", errors.New(waitingFor))
-			c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
-		}
 		c.waitFor("the loss is recorded", func() bool { return len(c.getNewest().Losses) > 0 })
 	})
 }

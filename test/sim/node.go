@@ -7,6 +7,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/frames"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -37,7 +38,7 @@ func startNode(p *process) error {
 	if err != nil {
 		return err
 	}
-	identities, err := replication.LoadIdentity(store.GetFS(), dataDirectory, clusterID, p.host.Name)
+	identities, err := replication.LoadIdentity(store.GetFS(), dataDirectory, clusterID, p.host.Name, ids.DiskID("disk-"+p.boot))
 	if err != nil || p.hasEnded {
 		return err
 	}
@@ -53,6 +54,7 @@ func startNode(p *process) error {
 	n.core = replication.NewNode(replication.Options{
 		Self:               p.host.Endpoint,
 		Boot:               p.boot,
+		Disk:               identities.GetDiskID(),
 		Identity:           identities.GetIdentity(log.GetID()),
 		Witnesses:          p.host.getSeeds(),
 		Log:                log,

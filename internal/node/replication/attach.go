@@ -70,7 +70,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	f.primary, f.echoedAt = primary.ID, now
 	node.keeper.SetPrimaryAges(now, attach.Ages)
 	f.forwardConflict(link)
-	link.send(&wire.Attached{Process: node.getProcess(), Ack: f.makeAck(now), Holding: *f.sentHolding, Ages: node.keeper.EncodeAges(now), LastChecksum: node.log.GetState().LastChecksum, DiskID: node.diskID})
+	link.send(&wire.Attached{Process: node.getProcess(), Ack: f.makeAck(now), Holding: *f.sentHolding, Ages: node.keeper.EncodeAges(now), LastChecksum: node.log.GetState().LastChecksum, DeviceID: node.deviceID})
 	node.logger.Info("following the primary", "primary", primary.Name, "term", f.term,
 		"end_offset", node.log.GetState().End.Offset)
 }

@@ -80,8 +80,8 @@ func (p *primary) hasRecentWrites(now time.Time) bool {
 }
 
 func (p *primary) sharesDiskWithCommits(now time.Time, s *standby) bool {
-	return !s.isAwaited && s.diskID != "" && p.hasRecentWrites(now) &&
-		(s.diskID == p.node.diskID || slices.ContainsFunc(p.waitSet, func(entry waitEntry) bool { return entry.standby.diskID == s.diskID }))
+	return !s.isAwaited && s.deviceID != "" && p.hasRecentWrites(now) &&
+		(s.deviceID == p.node.deviceID || slices.ContainsFunc(p.waitSet, func(entry waitEntry) bool { return entry.standby.deviceID == s.deviceID }))
 }
 
 // observeContention tells the host what ship says about commits on its network and its disk.

@@ -50,9 +50,6 @@ func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
 	if n.adoptConfiguration(now, announce.Configuration); !n.learnConfiguration(now, announce.Configuration) {
 		return
 	}
-	if announce.Configuration.Term == 0 { // Nothing was saved before this process started.
-		n.identity.HasLostLog = false
-	}
 	readTime := n.getStampTime(wire.Stamp(announce.Nonce.Count))
 	n.resolveConflict(now, readTime, announce.Configuration)
 	if wasAbandoned := n.peers.IsAbandoned(); n.peers.HandleAnswer(announce.Configuration.Epoch) || wasAbandoned {
@@ -75,11 +72,13 @@ func (n *Node) getReport(now time.Time) topology.Report {
 		Confirmed:   n.member != nil,
 		Healthy:     n.isHealthy(now),
 		Damaged:     n.isDamaged(),
-		HasLostLog:  n.identity.HasLostLog,
 		HasReceiver: n.receiverCount > 0,
 		LastTerm:    state.Terms.LastTerm(),
 		First:       state.First,
 		End:         state.End,
+	}
+	if replacement := n.identity.DiskReplacement; replacement.New == n.diskID {
+		report.ReplacedDisk = replacement.Old
 	}
 	if configuration := n.GetConfiguration(); configuration != nil {
 		report.ForcedTerm = configuration.ForcedTerm

@@ -179,7 +179,7 @@ func (n *Node) finishWrite(now time.Time, err error) {
 		n.primary.scheduleShipping(now)
 	} else {
 		n.follower.acknowledgeFlush()
-		n.follower.clearHasLostLog()
+		n.follower.recordDiskReplacement()
 		if n.follower.offer.To > 0 {
 			n.reviewCatchUp(now)
 		}

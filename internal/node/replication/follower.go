@@ -159,7 +159,7 @@ func (f *follower) learnSaved(ship *wire.Ship, end ids.Point) {
 	if !node.caughtUp && node.saved.Position >= f.catchUpTarget {
 		node.caughtUp = true
 	}
-	f.clearHasLostLog()
+	f.recordDiskReplacement()
 }
 
 func (f *follower) acknowledge() {

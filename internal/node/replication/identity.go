@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger, version 2 no baseline, and version 3 no damage in the ledger and no HasLostLog.
-	IdentityFormatVersion = 4
+	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger, version 2 no baseline,
+	// version 3 no damage in the ledger, and version 4 no disk IDs.
+	IdentityFormatVersion = 5
 
 	identityFileName = "node.json"
 )
@@ -33,15 +34,18 @@ type Identity struct {
 	Configuration *topology.Configuration `json:"configuration,omitempty"`
 	Retention     *history.Stored         `json:"retention,omitempty"`
 	// ArchiveFingerprint tells a store that has lost every object from another one.
-	ArchiveFingerprint string `json:"archive_fingerprint,omitempty"`
-	// HasLostLog is the value of topology.Report.HasLostLog.
-	HasLostLog bool `json:"has_lost_log,omitempty"`
+	ArchiveFingerprint string          `json:"archive_fingerprint,omitempty"`
+	DiskReplacement    DiskReplacement `json:"disk_replacement,omitzero"`
 }
 
 // identityDocument is the identity of ids.DefaultLog, and those of the directory's other logs.
 type identityDocument struct {
 	Identity
 	Logs map[ids.LogID]Identity `json:"logs,omitempty"`
+	// Disk is a copy of wal.Owner.Disk, for when that is damaged.
+	Disk ids.DiskID `json:"disk,omitempty"`
+	// HasLostLog is only read. Version 4 set it on an emptied disk that had not caught up.
+	HasLostLog bool `json:"has_lost_log,omitempty"`
 }
 
 // IdentityFile stores the identities of all replicas of a host. It is safe for concurrent use.
@@ -56,9 +60,9 @@ type IdentityFile struct {
 	changeCount, storedCount uint64
 }
 
-// LoadIdentity reads the identity of directory, and claims an unclaimed one.
+// LoadIdentity reads the identity of directory, and claims an unclaimed one, whose ID is then newDisk.
 // It refuses a directory of another cluster or node, and a log of another cluster.
-func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, name string) (*IdentityFile, error) {
+func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, name string, newDisk ids.DiskID) (*IdentityFile, error) {
 	file := &IdentityFile{fs: fileSystem, path: filepath.Join(directory, identityFileName)}
 	identity := &file.document
 	readError := vfs.ReadDocument(fileSystem, file.path, IdentityFormatVersion, identity)
@@ -66,25 +70,54 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 		return nil, fmt.Errorf("data directory %s belongs to node %s of cluster %s, not to node %s of cluster %s",
 			directory, identity.Name, identity.Cluster, name, cluster)
 	}
-	isClaimed, err := wal.CheckOwner(fileSystem, directory, cluster)
+	owner, err := wal.LoadOwner(fileSystem, directory, cluster)
 	// An unreadable or corrupt file is replaced only if the log shows whose directory this is.
-	isLost := errors.Is(readError, fs.ErrNotExist) || isClaimed && (vfs.IsUnreadable(readError) || errors.Is(readError, envelope.ErrCorrupt))
+	isLost := errors.Is(readError, fs.ErrNotExist) ||
+		owner.Cluster != "" && (vfs.IsUnreadable(readError) || errors.Is(readError, envelope.ErrCorrupt))
 	switch {
 	case err != nil:
 	case isLost:
-		err = file.StoreIdentity(ids.DefaultLog, Identity{Cluster: cluster, Name: name})
+		*identity = identityDocument{Identity: Identity{Cluster: cluster, Name: name}}
 	case readError == nil:
 		err = fileSystem.SyncDirectory(directory) // A killed process may have left its rename unsynced.
 	default:
 		err = readError
 	}
-	if err == nil && !isClaimed {
-		if err = wal.StoreOwner(fileSystem, directory, cluster); vfs.IsNoSpace(err) {
-			err = nil // The next start claims the log.
-		}
+	if err != nil {
+		return nil, err
+	}
+	isLogMissing, err := wal.IsLogMissing(fileSystem, directory)
+	if err != nil {
+		return nil, err
+	}
+	disk := cmp.Or(owner.Disk, identity.findDiskID(isLogMissing), newDisk)
+	if identity.Disk != disk {
+		identity.Disk = disk
+		err = file.StoreIdentity(ids.DefaultLog, identity.Identity)
+	}
+	if err == nil && owner.Disk != disk {
+		err = wal.StoreOwner(fileSystem, directory, wal.Owner{Cluster: cluster, Disk: disk})
+	}
+	if vfs.IsNoSpace(err) && disk != newDisk {
+		err = nil // The next start finds the same ID.
 	}
 	return file, err
 }
+
+// findDiskID returns the ID of a directory whose wal.Owner has none, or "" if it may have been emptied.
+func (d *identityDocument) findDiskID(isLogMissing bool) ids.DiskID {
+	switch {
+	case isLogMissing:
+		return ""
+	case d.Disk == "" && d.Configuration != nil && !d.HasLostLog:
+		return ids.UpgradedDisk
+	default:
+		return d.Disk
+	}
+}
+
+// GetDiskID returns the ID of the data directory, which all its logs share.
+func (f *IdentityFile) GetDiskID() ids.DiskID { return f.document.Disk }
 
 // GetIdentity returns the last identity of log, or that of a new replica.
 func (f *IdentityFile) GetIdentity(log ids.LogID) Identity {
@@ -113,7 +146,7 @@ func (f *IdentityFile) StoreIdentity(log ids.LogID, identity Identity) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	f.mutex.Lock()
-	document, changeCount := identityDocument{f.document.Identity, maps.Clone(f.document.Logs)}, f.changeCount
+	document, changeCount := identityDocument{Identity: f.document.Identity, Logs: maps.Clone(f.document.Logs), Disk: f.document.Disk}, f.changeCount
 	f.mutex.Unlock()
 	if changeCount == f.storedCount {
 		return nil

@@ -15,7 +15,7 @@ func TestIdentityFixtureLoads(t *testing.T) {
 	if err := os.CopyFS(directory, os.DirFS("testdata/v1")); err != nil {
 		t.Fatal(err)
 	}
-	file, err := LoadIdentity(vfs.OS, directory, "fixture", "main-2")
+	file, err := LoadIdentity(vfs.OS, directory, "fixture", "main-2", "new")
 	if err != nil {
 		t.Fatal(err)
 	}

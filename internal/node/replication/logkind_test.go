@@ -40,7 +40,7 @@ func newKindFixture(t *testing.T) *kindFixture {
 	log, err := wal.Open(wal.Options{FS: memory, Directory: "/data", CacheBytes: 1 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = log.Close() })
-	identities, err := LoadIdentity(log.GetFS(), "/data", "cluster", "node")
+	identities, err := LoadIdentity(log.GetFS(), "/data", "cluster", "node", "new")
 	require.NoError(t, err)
 	f := &kindFixture{t: t, now: time.Unix(1, 0), log: log, disk: Disk{Log: log, Identities: identities}, configuration: *genesis}
 	f.startTerm()

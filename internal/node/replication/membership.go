@@ -69,33 +69,12 @@ func (n *Node) adoptConfiguration(now time.Time, next *topology.Configuration) b
 		defer func() { n.follower.freshness = readview.Freshness{} }() // After a step-down, which sets it.
 	}
 	n.follower.wasSwitchoverTarget = previous != nil && n.member != nil && previous.SwitchoverTarget == n.member.ID
-	n.updateHasLostLog(previous, next)
 	n.assumeRole(now)
 	n.reviewBackfill(now) // The windows may be new.
 	n.reviewLinkedNeeds(now)
 	// In the same write as the epoch, so no disk has accounts from before an override.
 	n.identity.Retention = n.keeper.TakeSnapshot(new(n.describeReplica(now)))
 	return true
-}
-
-// updateHasLostLog detects an emptied data directory: a member of the commit set stores a configuration before it acknowledges any log.
-// The first configuration may be outdated, or precede a pending swap, so it cannot show that the node is new.
-func (n *Node) updateHasLostLog(previous, next *topology.Configuration) {
-	switch member := next.FindMemberByName(n.self.Name); {
-	case member != nil && slices.Contains(next.CommitSet, topology.Process{Member: member.ID, Boot: n.getProcess().Boot}):
-		n.identity.HasLostLog = false
-	case previous == nil && n.log.GetState().End.Offset <= next.Archive.GetInheritedEnd():
-		n.identity.HasLostLog = true
-	}
-}
-
-// clearHasLostLog clears the flag once the log is durable through a saved position that a primary has sent to this process.
-// That position includes every record that was saved on the lost disk: a primary counts no acknowledgement of an earlier process.
-func (f *follower) clearHasLostLog() {
-	if node, saved := f.node, f.primarySaved.Position; node.identity.HasLostLog && saved > 0 {
-		state := node.log.GetState()
-		node.identity.HasLostLog = state.Durable == state.First || state.Durable.Position < saved
-	}
 }
 
 // assumeRole makes the node's role match its configuration.

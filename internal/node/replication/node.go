@@ -33,6 +33,8 @@ const (
 type Options struct {
 	Self wire.Endpoint
 	Boot ids.BootID
+	// Disk is the result of IdentityFile.GetDiskID.
+	Disk ids.DiskID
 	// Identity is what LoadIdentity returned.
 	Identity Identity
 	// Witnesses are asked for the configuration until one is confirmed.
@@ -44,16 +46,17 @@ type Options struct {
 	StripeBytes int64
 	// CreditBytes is the limit of the peers' traffic.Credit, within which a standby must flush. 0 means DefaultCreditBytes.
 	CreditBytes int64
-	// DiskID is equal for the nodes that share a disk, or empty.
-	DiskID string
-	Logger *slog.Logger
+	// DeviceID is equal for the nodes that share a disk, or empty.
+	DeviceID string
+	Logger   *slog.Logger
 }
 
 // Node is one process of a data node. It is not safe for concurrent use.
 type Node struct {
-	self  wire.Endpoint
-	boot  ids.BootID
-	peers *authority.Peers
+	self   wire.Endpoint
+	boot   ids.BootID
+	diskID ids.DiskID
+	peers  *authority.Peers
 	// hasWarnedOfSeeds is true once the node has logged that its file may list no current witness.
 	hasWarnedOfSeeds bool
 	log              Log
@@ -80,7 +83,7 @@ type Node struct {
 	ready       Ready
 	wokenLinks  []*Link
 	creditBytes int64
-	diskID      string
+	deviceID    string
 
 	// saved is the end of the prefix of the local log that is known to be saved.
 	saved             ids.Point
@@ -106,12 +109,13 @@ func NewNode(options Options, now time.Time) *Node {
 	node := &Node{
 		self:               options.Self,
 		boot:               options.Boot,
+		diskID:             options.Disk,
 		peers:              authority.NewPeers(options.Witnesses, options.Identity.Configuration),
 		log:                options.Log,
 		disk:               diskState{storedIdentity: options.Identity, savedStorage: timer{now}},
 		savedPointInterval: options.SavedPointInterval,
 		creditBytes:        cmp.Or(options.CreditBytes, DefaultCreditBytes),
-		diskID:             options.DiskID,
+		deviceID:           options.DeviceID,
 		logger:             options.Logger,
 		identity:           options.Identity,
 		saved:              options.Log.GetSaved(),
@@ -192,7 +196,7 @@ func (n *Node) GetConfiguration() *topology.Configuration { return n.identity.Co
 func (n *Node) GetIdentity() Identity { return n.identity }
 
 func (n *Node) getProcess() topology.Process {
-	return topology.Process{Member: n.identity.Member, Boot: n.boot}
+	return topology.Process{Member: n.identity.Member, Boot: n.boot, Disk: n.diskID}
 }
 
 func (n *Node) getEpoch() ids.Epoch { return n.identity.getEpoch() }

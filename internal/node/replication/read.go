@@ -32,7 +32,7 @@ func (n *Node) GetReadView(now time.Time) readview.View {
 		view.Refusal = wire.NewError(wire.CodeRemoved, "%s", n.explainNonMembership())
 	case n.member == nil:
 		view.Refusal = wire.NewError(wire.CodeUnavailable, "%s is waiting for the witnesses to confirm its membership", n.self.Name)
-	case !n.caughtUp:
+	case !n.caughtUp || n.isReplacingDisk():
 		view.Refusal = wire.NewError(wire.CodeUnavailable, "%s has not caught up with the saved offset yet", n.self.Name)
 	}
 	return view

@@ -65,7 +65,7 @@ type standby struct {
 	sentArchiveOrder sentState[wire.ArchiveOrder]
 	rejoin           history.Rejoin
 	shippingState
-	diskID string
+	deviceID string
 	// offeredStart is that of the last Attach. The standby's detached log may extend up to it.
 	offeredStart ids.Point
 	// route is valid after getRoute.
@@ -140,7 +140,7 @@ func (s *standby) disconnect(now time.Time, cause error) {
 func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	first := s.node.primary.copyStart.Position
 	s.attached, s.process, s.ack = true, attached.Process, attached.Ack
-	s.ackedAt, s.progressedAt, s.diskID = now, now, attached.DiskID
+	s.ackedAt, s.progressedAt, s.deviceID = now, now, attached.DeviceID
 	s.roundTrip = now.Sub(s.dialedAt) / time.Duration(s.setupRoundTrips)
 	s.linkDelay, s.isWarm = s.roundTrip, false
 	isJoining, start := s.member.State == topology.StateJoining, s.node.primary.findStart()

@@ -49,6 +49,12 @@ type ClusterID string
 // BootID identifies one start of a process.
 type BootID string
 
+// DiskID identifies one data directory of a node. An emptied directory gets a new one, and an old image has the same.
+type DiskID string
+
+// UpgradedDisk is the ID of a data directory whose log predates disk IDs. A commit set entry without an ID names it.
+const UpgradedDisk DiskID = "upgraded"
+
 // RequestID makes the retry of a configuration change idempotent.
 type RequestID string
 
@@ -64,6 +70,9 @@ func NewClusterID() ClusterID { return ClusterID(rand.Text()) }
 
 // NewBootID returns a random BootID.
 func NewBootID() BootID { return BootID(rand.Text()) }
+
+// NewDiskID returns a random DiskID.
+func NewDiskID() DiskID { return DiskID(rand.Text()) }
 
 // NewRequestID returns a random RequestID.
 func NewRequestID() RequestID { return RequestID(rand.Text()) }

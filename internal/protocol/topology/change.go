@@ -214,9 +214,8 @@ type Report struct {
 	IntactTerm ids.Term  `json:"intact_term,omitempty"`
 	// IsIntactEndPending is true until the node has read its log to find IntactEnd.
 	IsIntactEndPending bool `json:"intact_end_pending,omitempty"`
-	// HasLostLog is true from a start with an empty data directory after the first appointment, until the node has flushed all log that
-	// a primary calls saved, or the commit set names its process. Until then, its log may lack saved records, however much it has copied.
-	HasLostLog bool `json:"has_lost_log,omitempty"`
+	// ReplacedDisk is a disk that a commit set named for this member when Process.Disk received all the saved log.
+	ReplacedDisk ids.DiskID `json:"replaced_disk,omitempty"`
 	// HasReceiver is true while a client that declares LogKindPostgres is connected.
 	HasReceiver bool `json:"has_receiver,omitempty"`
 	// LastTerm, First and End describe its log.

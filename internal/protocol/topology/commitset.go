@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -36,6 +37,20 @@ func setCommitSet(c *Configuration, change Change) error {
 	c.CommitSet = slices.Clone(proposed)
 	c.completeRemovals(func(member Member) bool { return !slices.Contains(change.Retained, member.ID) })
 	return nil
+}
+
+// FindCommitSetDisk returns the disk on which member id has flushed every saved record, or "" if it is not in the commit set.
+func (c *Configuration) FindCommitSetDisk(id ids.MemberID) ids.DiskID {
+	if entry := findElement(c.CommitSet, func(process Process) bool { return process.Member == id }); entry != nil {
+		return cmp.Or(entry.Disk, ids.UpgradedDisk)
+	}
+	return ""
+}
+
+// hasCommitSetDisk reports whether report comes from a disk that has held every saved record. It may be an old image of that disk.
+func (c *Configuration) hasCommitSetDisk(report *Report) bool {
+	disk := c.FindCommitSetDisk(report.Process.Member)
+	return c.Term == 0 || disk != "" && (disk == report.Process.Disk || disk == report.ReplacedDisk)
 }
 
 // IsCandidateNeeded reports whether an operator's change waits for the member id, or for any member, to enter the commit set.

@@ -73,6 +73,8 @@ type Configuration struct {
 type Process struct {
 	Member ids.MemberID `json:"member"`
 	Boot   ids.BootID   `json:"boot"`
+	// Disk is the data directory that it runs on. An entry of the commit set keeps it when it loses its Boot.
+	Disk ids.DiskID `json:"disk,omitempty"`
 }
 
 // State is a member's stage in its life cycle.

@@ -102,8 +102,11 @@ func appointBestLog(c *Configuration, change Change) error {
 	}
 	commitSet := []Process{best.Process}
 	for _, process := range slices.Concat(c.CommitSet[1:], c.CommitSet[:1]) {
+		if report := change.Evidence.FindReport(process.Member); report != nil && c.hasCommitSetDisk(report) {
+			process.Disk = report.Process.Disk
+		}
 		if process.Member != best.Process.Member && len(commitSet) < len(c.CommitSet) {
-			commitSet = append(commitSet, Process{Member: process.Member})
+			commitSet = append(commitSet, Process{Member: process.Member, Disk: process.Disk})
 		}
 	}
 	c.startTerm(commitSet)
@@ -132,9 +135,8 @@ func appointBestLog(c *Configuration, change Change) error {
 func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, error) {
 	var best *Report
 	var missing []string
-	var skipped []*Report
+	var usable, skipped []*Report
 	compareReports := func(left, right *Report) int { return c.compareReports(kind, left, right) }
-	hasIntactDisk := false
 	for _, member := range c.listAppointmentCandidates(kind) {
 		report := evidence.FindReport(member)
 		if report != nil && kind == KindAllowDataLoss && report.IntactEnd.Position > 0 && !evidence.canRepairTail(report) {
@@ -148,7 +150,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 		case report.Damaged && !evidence.canRepairLog(c, report) && (kind != KindAllowDataLoss || !evidence.canRepairTail(report)), !report.Healthy && kind.IsOverride():
 			skipped = append(skipped, report)
 		default:
-			hasIntactDisk = hasIntactDisk || !report.HasLostLog
+			usable = append(usable, report)
 			if best == nil || compareReports(report, best) > 0 {
 				best = report
 			}
@@ -167,8 +169,12 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 		}
 	}
 	// A log without a record of this cluster has nothing to lose.
-	withRecords := slices.DeleteFunc(slices.Clone(skipped), func(report *Report) bool {
+	hasNoRecord := func(report *Report) bool {
 		return best != nil && report.End.Offset <= min(best.End.Offset, c.Archive.GetInheritedEnd())
+	}
+	withRecords := slices.DeleteFunc(slices.Clone(skipped), hasNoRecord)
+	hasCommitSetDisk := slices.ContainsFunc(slices.Concat(usable, skipped), func(report *Report) bool {
+		return c.hasCommitSetDisk(report) && !slices.Contains(withRecords, report)
 	})
 	switch {
 	case kind == KindRecover && len(missing) > 0:
@@ -186,11 +192,12 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	case kind != KindAllowDataLoss && best.End.Offset < saved:
 		return nil, Refuse("the best log in the commit set, on %s, ends at offset %d, but offset %d was saved; only `epochlog failover --allow-data-loss` can proceed",
 			c.getMemberName(best.Process.Member), best.End.Offset, saved)
-	case kind != KindAllowDataLoss && !hasIntactDisk && len(withRecords) > 0: // The known saved offset lags, so it does not rule out a loss.
+	case kind != KindAllowDataLoss && !hasCommitSetDisk && len(withRecords) > 0: // The known saved offset lags, so it does not rule out a loss.
 		return nil, Refuse("the log of %s is damaged or cannot be flushed, and the rest of the commit set restarted with an empty data_directory; "+
 			"start a node that can repair it, or else only `epochlog failover --allow-data-loss` can proceed", c.getMemberName(withRecords[0].Process.Member))
-	case kind != KindAllowDataLoss && !hasIntactDisk && len(skipped) == 0 && !c.hasSavedLog(best) && c.mayHaveSavedRecords(saved):
-		return nil, Refuse("every commit set member that reports has restarted with an empty data_directory and has not caught up since, so saved records may be lost; only `epochlog failover --allow-data-loss` can proceed")
+	case kind != KindAllowDataLoss && !hasCommitSetDisk:
+		return nil, Refuse("every commit set member that reports has restarted with an empty data_directory and has not caught up since, " +
+			"so saved records may be lost; only `epochlog failover --allow-data-loss` can proceed")
 	}
 	if longer := c.findLongerLog(best, withRecords); longer != nil && kind == KindRecover {
 		return nil, Refuse("the log of %s is damaged, and its end (offset %d, term %d) is beyond every intact log or prefix (offset %d, term %d), and the other disks could be older copies; "+
@@ -198,12 +205,6 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			c.getMemberName(longer.Process.Member), longer.End.Offset, longer.LastTerm, best.End.Offset, best.LastTerm)
 	}
 	return best, nil
-}
-
-// mayHaveSavedRecords reports whether knownSaved or a standby's entry into the term shows that the cluster has accepted appends.
-// Until then, a new cluster's nodes can have restarted without having stored anything.
-func (c *Configuration) mayHaveSavedRecords(knownSaved ids.Offset) bool {
-	return knownSaved > c.Archive.GetInheritedEnd() || len(c.CommitSet) > 1 && c.CommitSet[1].Boot != ""
 }
 
 // findLongerLog returns one of the damaged logs that may have saved records which best lacks, or nil.

@@ -56,7 +56,7 @@ func TestRecoveryAppointsTheBestLog(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		evidence := &Evidence{RecordedSaved: ids.Offset(rapid.IntRange(0, 2).Draw(t, "recorded"))}
 		for member := range ids.MemberID(5) {
-			report := drawReport(t, Process{member + 1, "restarted"})
+			report := drawReport(t, Process{Member: member + 1, Boot: "restarted", Disk: ids.UpgradedDisk})
 			report.Healthy = true
 			evidence.Reports = append(evidence.Reports, report)
 		}
@@ -101,7 +101,7 @@ func drawChange(t *rapid.T, current *Configuration) Change {
 		if rapid.Bool().Draw(t, "isInCommitSet") {
 			return rapid.SampledFrom(current.CommitSet).Draw(t, "process")
 		}
-		return Process{rapid.SampledFrom(current.Members).Draw(t, "member").ID, "new"}
+		return Process{Member: rapid.SampledFrom(current.Members).Draw(t, "member").ID, Boot: "new"}
 	})
 	change := Change{
 		Kind: rapid.SampledFrom(slices.Sorted(maps.Keys(rules))).Draw(t, "kind"), Name: name,
@@ -115,7 +115,7 @@ func drawChange(t *rapid.T, current *Configuration) Change {
 		CommitSet: append(current.CommitSet[:1:1], rapid.SliceOfN(processes, current.Policy.SyncStandbys, current.Policy.SyncStandbys).Draw(t, "standbys")...),
 	}
 	for _, member := range current.Members {
-		change.Evidence.Reports = append(change.Evidence.Reports, drawReport(t, Process{member.ID, "restarted"}))
+		change.Evidence.Reports = append(change.Evidence.Reports, drawReport(t, Process{Member: member.ID, Boot: "restarted", Disk: ids.UpgradedDisk}))
 	}
 	return completeChange(current, change)
 }

@@ -11,7 +11,7 @@ func TestRestoredClusterStartsOnlyFromTheInheritedLog(t *testing.T) {
 		genesis, evidence := newTestGenesis(t), &Evidence{}
 		genesis.Archive.Ancestors = []Ancestor{{Cluster: "first", End: makePoint(10)}, {Cluster: "second", End: makePoint(5000)}}
 		for _, member := range genesis.Members {
-			evidence.Reports = append(evidence.Reports, Report{Process: Process{member.ID, "boot"}, Confirmed: true, Healthy: true})
+			evidence.Reports = append(evidence.Reports, Report{Process: Process{Member: member.ID, Boot: "boot"}, Confirmed: true, Healthy: true})
 		}
 		change := completeChange(genesis, Change{Kind: kind, Evidence: evidence})
 		_, err := Apply(genesis, change)

@@ -38,7 +38,8 @@ func TestPendingChangeOfArchiveIsRepeatedCanceledAndForced(t *testing.T) {
 
 // makeReport describes a restarted member whose log ends at end, with damage between the offsets of damageBounds, if any.
 func makeReport(member ids.MemberID, end ids.Offset, damageBounds ...ids.Offset) Report {
-	report := Report{Process: Process{member, "restarted"}, Confirmed: true, Healthy: true, LastTerm: 1, End: makePoint(end)}
+	process := Process{Member: member, Boot: "restarted", Disk: ids.UpgradedDisk}
+	report := Report{Process: process, Confirmed: true, Healthy: true, LastTerm: 1, End: makePoint(end)}
 	if report.Damaged = len(damageBounds) > 0; report.Damaged {
 		report.DamageStart, report.DamageEnd = makePoint(damageBounds[0]).Position, makePoint(damageBounds[1]).Position
 	}

@@ -38,7 +38,7 @@ func newTestGenesis(t testing.TB) *Configuration {
 func newRunningConfiguration(t testing.TB) *Configuration {
 	t.Helper()
 	running := newTestGenesis(t)
-	running.Term, running.CommitSet = 1, []Process{{1, "a"}, {2, "b"}, {3, "c"}}
+	running.Term, running.CommitSet = 1, []Process{{Member: 1, Boot: "a"}, {Member: 2, Boot: "b"}, {Member: 3, Boot: "c"}}
 	return running
 }
 
@@ -91,7 +91,12 @@ func TestScenarios(t *testing.T) {
 }
 
 func formatConfiguration(c *Configuration) string {
-	text := fmt.Sprintf("term %d, forced term %d, trim offset %d, switchover target %d, commit set %v\n", c.Term, c.ForcedTerm, c.TrimOffset, c.SwitchoverTarget, c.CommitSet)
+	var entries []string
+	for _, process := range c.CommitSet {
+		entries = append(entries, fmt.Sprintf("{%d %s}", process.Member, process.Boot))
+	}
+	text := fmt.Sprintf("term %d, forced term %d, trim offset %d, switchover target %d, commit set %v\n",
+		c.Term, c.ForcedTerm, c.TrimOffset, c.SwitchoverTarget, entries)
 	for _, member := range c.Members {
 		text += fmt.Sprintf("%d %s %s\n", member.ID, member.Name, c.GetRole(&member))
 	}

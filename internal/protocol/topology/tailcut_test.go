@@ -81,6 +81,12 @@ func TestOverridePrefersALogOfALostTermToAnEmptyOne(t *testing.T) {
 	}
 }
 
+func (r *Report) setEmptied(isEmptied bool) {
+	if isEmptied {
+		r.Process.Disk = "emptied"
+	}
+}
+
 func TestEmptiedDisksDoNotReplaceADamagedLog(t *testing.T) {
 	for name, test := range map[string]struct {
 		// Member 2 has log up to offset 120, and damage from 60 to 110. Member 1 has lost its log, and members 1 and 3 end at otherEnd.
@@ -96,10 +102,11 @@ func TestEmptiedDisksDoNotReplaceADamagedLog(t *testing.T) {
 		damaged.Healthy = !test.isStuckPrimary
 		for _, hasThirdLostLog := range []bool{true, false} {
 			evidence := &Evidence{RecordedSaved: test.saved, Reports: []Report{makeReport(1, test.otherEnd), damaged, makeReport(3, test.otherEnd)}}
-			evidence.Reports[0].HasLostLog, evidence.Reports[2].HasLostLog = true, hasThirdLostLog
+			evidence.Reports[0].setEmptied(true)
+			evidence.Reports[2].setEmptied(hasThirdLostLog)
 			for kind, isRefusalExpected := range map[Kind]bool{KindRecover: true, KindTrustDisks: hasThirdLostLog, KindAllowDataLoss: false} {
 				if _, err := configuration.ChooseBestLog(kind, evidence); (err != nil) != isRefusalExpected {
-					t.Errorf("%s, HasLostLog of member 3 = %v: %s returns the error %v, expected refusal = %v", name, hasThirdLostLog, kind, err, isRefusalExpected)
+					t.Errorf("%s, emptied disk of member 3 = %v: %s returns the error %v, expected refusal = %v", name, hasThirdLostLog, kind, err, isRefusalExpected)
 				}
 			}
 		}
@@ -111,12 +118,13 @@ func TestEmptiedCommitSetDoesNotStartTheLogAgain(t *testing.T) {
 		"every disk was emptied":                {true, true, false, true},
 		"every disk has only the inherited log": {true, true, true, true},
 		"one empty disk is intact":              {false, true, false, false},
-		"no standby has entered the term":       {true, false, false, false},
+		"no standby has entered the term":       {true, false, false, true},
 	} {
 		configuration, evidence := newRunningConfiguration(t), &Evidence{}
 		for member := range ids.MemberID(3) {
 			report := makeReport(member+1, 0)
-			report.End, report.LastTerm, report.HasLostLog = ids.Point{}, 0, member < 2 || test.hasThirdLostLog
+			report.End, report.LastTerm = ids.Point{}, 0
+			report.setEmptied(member < 2 || test.hasThirdLostLog)
 			if test.isRestored {
 				report.End, configuration.Archive.Ancestors = makePoint(50), []Ancestor{{End: makePoint(50)}}
 			}
@@ -140,11 +148,12 @@ func TestDamagedLogWithoutARecordDelaysNoAppointment(t *testing.T) {
 		evidence := &Evidence{Reports: []Report{damaged}}
 		for _, member := range []ids.MemberID{2, 3} {
 			empty := makeReport(member, 0)
-			empty.End, empty.LastTerm, empty.HasLostLog = ids.Point{}, 0, hasLostLog
+			empty.End, empty.LastTerm = ids.Point{}, 0
+			empty.setEmptied(hasLostLog)
 			evidence.Reports = append(evidence.Reports, empty)
 		}
 		if best, err := newRunningConfiguration(t).ChooseBestLog(KindRecover, evidence); err != nil || best.Process.Member != 2 {
-			t.Errorf("HasLostLog = %v: the appointee is %+v with the error %v, expected member 2", hasLostLog, best, err)
+			t.Errorf("hasLostLog = %v: the appointee is %+v with the error %v, expected member 2", hasLostLog, best, err)
 		}
 	}
 }
@@ -161,12 +170,16 @@ func TestPartialCopyOnAnEmptiedCommitSetNeedsAnOverride(t *testing.T) {
 		configuration, evidence := newRunningConfiguration(t), &Evidence{RecordedSaved: knownSaved}
 		for member := range ids.MemberID(3) {
 			report := makeReport(member+1, knownSaved)
-			if report.HasLostLog = true; report.Process.Member != 2 {
+			report.setEmptied(true)
+			if report.Process.Member != 2 {
 				report.End, report.LastTerm = ids.Point{}, 0
 			}
 			evidence.Reports = append(evidence.Reports, report)
 		}
-		if evidence.Reports[1].HasLostLog = !test.hasCaughtUp; test.hasEntered {
+		if test.hasCaughtUp {
+			evidence.Reports[1].ReplacedDisk = ids.UpgradedDisk
+		}
+		if test.hasEntered {
 			configuration.CommitSet[1] = evidence.Reports[1].Process
 		}
 		if !test.isSetComplete {

@@ -18,7 +18,7 @@ import (
 
 const (
 	// ProtocolVersion changes when older nodes or witnesses can no longer be understood.
-	ProtocolVersion = 5
+	ProtocolVersion = 6
 	// ClientProtocolVersion does so for clients, which an upgrade of the cluster need not replace.
 	ClientProtocolVersion = 2
 	// FrameHeaderSize is the encoded size of a frame's length and type.

@@ -53,8 +53,8 @@ type Attached struct {
 	Ages []LogAge `json:"ages,omitempty"`
 	// LastChecksum is that of the batch that ends at Ack.Received.
 	LastChecksum record.Checksum `json:"last_checksum"`
-	// DiskID is equal for the members that share a disk, or empty.
-	DiskID string `json:"disk_id,omitempty"`
+	// DeviceID is equal for the members that share a disk, or empty.
+	DeviceID string `json:"device_id,omitempty"`
 }
 
 // AppendFrame implements Message.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
@@ -13,38 +15,47 @@ import (
 
 const (
 	ownerName          = "owner.json"
-	ownerFormatVersion = 1
+	ownerFormatVersion = 2
 )
 
-// owner is stored inside the log directory, so that it moves with the segments.
-type owner struct {
+// Owner is stored inside the log directory, so that it moves with the segments.
+type Owner struct {
 	Cluster ids.ClusterID `json:"cluster"`
+	// Disk is empty in version 1.
+	Disk ids.DiskID `json:"disk,omitempty"`
 }
 
-// CheckOwner refuses a data directory whose log another cluster has claimed. It
-// reports whether cluster has claimed it: the claim may be missing or damaged.
-func CheckOwner(fileSystem vfs.FS, dataDirectory string, cluster ids.ClusterID) (isClaimed bool, err error) {
+// LoadOwner refuses a data directory whose log another cluster has claimed. The owner is zero if the claim is missing or damaged.
+func LoadOwner(fileSystem vfs.FS, dataDirectory string, cluster ids.ClusterID) (owner Owner, err error) {
 	directory := filepath.Join(dataDirectory, logDirectoryName)
-	var stored owner
-	switch err := vfs.ReadDocument(fileSystem, filepath.Join(directory, ownerName), ownerFormatVersion, &stored); {
+	switch err := vfs.ReadDocument(fileSystem, filepath.Join(directory, ownerName), ownerFormatVersion, &owner); {
 	case errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err) || errors.Is(err, envelope.ErrCorrupt):
-		return false, nil
+		return Owner{}, nil
 	case err != nil:
-		return false, err
-	case stored.Cluster != cluster:
-		return false, fmt.Errorf("%s holds the log of cluster %s, not of cluster %s: move it away, and the node copies the log from its peers",
-			directory, stored.Cluster, cluster)
+		return Owner{}, err
+	case owner.Cluster != cluster:
+		return Owner{}, fmt.Errorf("%s holds the log of cluster %s, not of cluster %s: move it away, and the node copies the log from its peers",
+			directory, owner.Cluster, cluster)
 	}
-	return true, nil
+	return owner, fileSystem.SyncDirectory(directory) // A killed process may have left its rename unsynced.
 }
 
-// StoreOwner claims the log in a data directory for cluster.
-func StoreOwner(fileSystem vfs.FS, dataDirectory string, cluster ids.ClusterID) error {
+// IsLogMissing reports whether a data directory has neither a claim nor a segment, as after the deletion of its log directory.
+func IsLogMissing(fileSystem vfs.FS, dataDirectory string) (bool, error) {
+	names, err := fileSystem.List(filepath.Join(dataDirectory, logDirectoryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	return !slices.ContainsFunc(names, func(name string) bool { return name == ownerName || strings.HasSuffix(name, segmentSuffix) }), err
+}
+
+// StoreOwner claims the log in a data directory.
+func StoreOwner(fileSystem vfs.FS, dataDirectory string, owner Owner) error {
 	directory := filepath.Join(dataDirectory, logDirectoryName)
 	if err := fileSystem.MkdirAll(directory); err != nil {
 		return err
 	}
-	return vfs.WriteDocument(fileSystem, filepath.Join(directory, ownerName), ownerFormatVersion, owner{cluster})
+	return vfs.WriteDocument(fileSystem, filepath.Join(directory, ownerName), ownerFormatVersion, owner)
 }
 
 // checkDirectory fails the log if its directory was deleted, replaced or unmounted.
