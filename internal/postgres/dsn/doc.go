@@ -1,2 +1,3 @@
-// Package dsn turns libpq connection strings into connection settings.
+// Package dsn opens every connection to PostgreSQL. It follows libpq in its keywords, files, environment
+// variables and certificate checks, and refuses by name what it lacks. pgconn supplies only the protocol.
 package dsn

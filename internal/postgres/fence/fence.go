@@ -289,13 +289,16 @@ type replica struct {
 }
 
 func connectReplica(ctx context.Context, connectionString string) (*replica, error) {
-	config, err := dsn.Parse(connectionString)
-	if err != nil {
-		return nil, err
+	hosts, err := dsn.Parse(connectionString)
+	for _, host := range hosts {
+		host.ApplicationName = fenceApplicationName
+		connected, connectErr := pgserver.ConnectSQL(ctx, pgserver.Host{Host: host})
+		if connectErr == nil {
+			return &replica{Server: *connected}, nil
+		}
+		err = errors.Join(err, connectErr)
 	}
-	config.RuntimeParams["application_name"], config.ValidateConnect = fenceApplicationName, nil
-	connected, err := pgserver.ConnectSQL(ctx, pgserver.Host{Config: config, DSN: connectionString})
-	return &replica{Server: *connected}, err
+	return nil, err
 }
 
 // readProgress reads the replay position before the timeline, so that the

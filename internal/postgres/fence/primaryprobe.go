@@ -7,8 +7,6 @@ import (
 	"net"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
@@ -25,18 +23,16 @@ func checkSource(ctx context.Context, p *pgserver.PrimaryProbe, a *logview.View,
 	if err != nil {
 		return // A log of an earlier release stores no host.
 	}
-	connectionString := dsn.SetParameter(dsn.SetParameter(options.DSN, "host", name), "port", port)
+	connectionString := dsn.SetAddress(options.DSN, name, port)
 	if options.DSN == "" && source.User != "" {
 		connectionString = dsn.SetParameter(connectionString, "user", source.User)
-	}
-	if config, err := pgconn.ParseConfig(connectionString); err == nil && config.ConnectTimeout == 0 {
-		connectionString = dsn.SetParameter(connectionString, "connect_timeout", pgserver.ProbeConnectTimeout)
 	}
 	hosts, err := pgserver.ParseHosts([]string{dsn.SetParameter(connectionString, "target_session_attrs", "primary")}, fenceApplicationName)
 	if p.Err = err; err != nil || pgserver.IdentifyHost(hosts[0]) != source.Host { // It may be a loopback address of another machine.
 		return
 	}
-	conn, err := pgconn.ConnectConfig(ctx, hosts[0].Config)
+	hosts[0].FallbackTimeout = pgserver.ProbeConnectTimeout
+	conn, err := hosts[0].ConnectPhysical(ctx)
 	if p.HasAnswer = err == nil || errors.Is(err, dsn.ErrStandbyServer); err == nil {
 		checked := &pgserver.Server{Conn: conn, Host: hosts[0]}
 		if p.CheckServer(ctx, a, checked, cmp.Or(source.ApplicationName, options.ApplicationName), source.User); p.Err == nil && p.IsSource {

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -19,8 +17,6 @@ import (
 const (
 	// subscriptionExceptionPrefix precedes the name of a subscription.
 	subscriptionExceptionPrefix = "subscription:"
-	// replicationDatabase stands for a physical replication connection in a password file.
-	replicationDatabase = "replication"
 	// maxListedPIDs bounds the backends that the reason of an exception names.
 	maxListedPIDs = 10
 	// standbyConfirmationDelay outlasts the connection with which a receiver tries a server.
@@ -44,20 +40,13 @@ WHERE usesysid IS NOT NULL AND datname IS NOT NULL AND pid NOT IN (SELECT pid FR
 
 // ConnectSQL opens a connection that takes both SQL and replication commands. It uses none of max_connections.
 func ConnectSQL(ctx context.Context, host Host) (*Server, error) {
-	connectDatabase := func(name string) (*pgconn.PgConn, error) {
-		config := host.Copy()
-		config.Database, config.RuntimeParams["replication"] = name, "database"
-		config.RuntimeParams["default_transaction_isolation"] = "read committed"        // A hot standby refuses serializable.
-		config.Password = dsn.FindPassword(host.DSN, config, name, replicationDatabase) // A role has one password.
-		return pgconn.ConnectConfig(ctx, config)
-	}
-	name := host.Database
-	if name == "" || name == replicationDatabase {
+	name := host.GetDatabase()
+	if name == "" || name == dsn.ReplicationDatabase {
 		name = "postgres"
 	}
-	conn, err := connectDatabase(name)
+	conn, err := host.ConnectSQL(ctx, name)
 	if name == "postgres" && HasSQLState(err, stateUnknownDatabase) {
-		conn, err = connectDatabase("template1")
+		conn, err = host.ConnectSQL(ctx, "template1")
 	}
 	return &Server{Conn: conn, Host: host}, err
 }

@@ -8,9 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,14 +23,9 @@ import (
 // hostHeadStart is how long a host may stay silent before the next one is dialed too.
 const hostHeadStart = 25 * time.Millisecond
 
-// connectNoisePattern matches what pgconn repeats for each host, and a refusal of TLS that another attempt follows.
-var connectNoisePattern = regexp.MustCompile("failed to connect to `[^`]*`:|.*server refused TLS connection\n|ValidateConnect failed:")
-
 // Host is how to connect to one server.
 type Host struct {
-	*pgconn.Config
-	// DSN is the source of Config, for reading the password file and the TLS files again.
-	DSN string
+	dsn.Host
 	// Input, which ParseHosts sets, counts the bytes that the connections have received.
 	Input *ByteCounter
 }
@@ -45,30 +38,13 @@ func (c *ByteCounter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// splitHosts returns a configuration for each host of a DSN, in order. pgconn lists
-// a host twice if it may try it with and without TLS.
-func splitHosts(config *pgconn.Config) (hosts []*pgconn.Config) {
-	config = config.Copy()
-	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
-	for _, attempt := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
-		if index := slices.IndexFunc(hosts, func(host *pgconn.Config) bool { return host.Host == attempt.Host && host.Port == attempt.Port }); index >= 0 {
-			hosts[index].Fallbacks = append(hosts[index].Fallbacks, attempt)
-			continue
-		}
-		host := config.Copy()
-		host.Host, host.Port, host.TLSConfig, host.Fallbacks = attempt.Host, attempt.Port, attempt.TLSConfig, nil
-		hosts = append(hosts, host)
-	}
-	return hosts
-}
-
 // HostErrors holds the reason for which each host of a DSN is unusable, or nil while it may be tried.
 type HostErrors []error
 
 func (e HostErrors) Error() string {
 	messages := make([]string, len(e))
 	for index, err := range e {
-		messages[index] = strings.Join(strings.Fields(connectNoisePattern.ReplaceAllString(err.Error(), "")), " ")
+		messages[index] = err.Error()
 	}
 	return strings.Join(messages, "; ")
 }
@@ -86,7 +62,7 @@ func IsShuttingDown(err error) bool {
 
 // IdentifyHost is FormatHost, with this machine's name if the address means another server on each machine.
 func IdentifyHost(host Host) string {
-	if host.Host != "localhost" && !strings.HasPrefix(host.Host, "/") && !net.ParseIP(host.Host).IsLoopback() {
+	if !host.IsLocal() {
 		return FormatHost(host)
 	}
 	machine, _ := os.Hostname() // It cannot fail on Linux.
@@ -95,7 +71,7 @@ func IdentifyHost(host Host) string {
 
 // FormatHost returns the address of host, for messages.
 func FormatHost(host Host) string {
-	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
+	return host.String()
 }
 
 // ConnectFirstHost dials the hosts that have no failure yet, and returns the first connection,
@@ -117,7 +93,7 @@ func ConnectFirstHost(ctx context.Context, hosts []Host, failures HostErrors) (*
 			index := nextIndex + offset
 			nextIndex, headStart = index+1, time.After(hostHeadStart)
 			go func() {
-				conn, err := pgconn.ConnectConfig(ctx, hosts[index].Config)
+				conn, err := hosts[index].ConnectPhysical(ctx)
 				select {
 				case results <- attempt{conn, index, err}:
 				case <-returned:
@@ -144,23 +120,20 @@ const (
 	receiveBufferBytes = 256 << 10
 )
 
-// ParseHosts returns the replication connection of each host of dsns. It reads the password file
-// and the TLS files, so each attempt calls it.
+// ParseHosts returns the replication connection of each host of dsns. It reads the service files, so each attempt calls it.
 func ParseHosts(dsns []string, applicationName string) (hosts []Host, err error) {
 	for _, connectionString := range dsns {
-		config, err := dsn.Parse(connectionString)
+		parsed, err := dsn.ParsePrimaries(connectionString)
 		if err != nil {
 			return nil, err
 		}
-		config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", applicationName
-		config.DialFunc = wrapDialer(config.DialFunc)
-		for _, host := range splitHosts(config) {
-			host.Password = dsn.FindPassword(connectionString, host, replicationDatabase, host.Database)
+		for _, host := range parsed {
+			host.ApplicationName, host.WrapDialer = applicationName, wrapDialer
 			input := new(ByteCounter)
 			host.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
 				return pgproto3.NewFrontend(bufio.NewReaderSize(io.TeeReader(reader, input), receiveBufferBytes), writer)
 			}
-			hosts = append(hosts, Host{host, connectionString, input})
+			hosts = append(hosts, Host{host, input})
 		}
 	}
 	return hosts, nil

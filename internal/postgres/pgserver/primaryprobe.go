@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -17,8 +18,8 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// ProbeConnectTimeout is the default connect_timeout of a PrimaryProbe, in seconds. A silent primary delays the fence by it.
-const ProbeConnectTimeout = "2"
+// ProbeConnectTimeout is the default connect_timeout of a PrimaryProbe. A silent primary delays the fence by it.
+const ProbeConnectTimeout = 2 * time.Second
 
 // PrimaryProbe is a check of the old primary while no receiver streams from it.
 type PrimaryProbe struct {
@@ -44,7 +45,7 @@ func MayBePrimary(err error) bool {
 
 // CheckServer finds nothing on a server of another database.
 func (p *PrimaryProbe) CheckServer(ctx context.Context, a *logview.View, checked *Server, receiverName, receiverRole string) {
-	ctx, cancel := context.WithTimeout(ctx, max(SettingsTimeout, checked.Host.ConnectTimeout))
+	ctx, cancel := context.WithTimeout(ctx, max(SettingsTimeout, checked.Host.GetConnectTimeout()))
 	defer cancel()
 	if p.Err = checked.Describe(ctx); p.Err == nil && checked.SystemID == a.SystemID {
 		p.IsSource = checked.Flushed.Timeline == a.Last.Timeline

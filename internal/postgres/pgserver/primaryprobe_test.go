@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
-	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/logtest"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
@@ -23,14 +22,8 @@ func TestShutdownIsRecognizedInAnyLanguage(t *testing.T) {
 	}
 }
 
-func TestDSNCannotHideTheServersCommitLevel(t *testing.T) {
-	config, err := dsn.Parse("synchronous_commit=on options='-c synchronous_commit=on -c work_mem=1MB --Synchronous-Commit=on'")
-	require.NoError(t, err)
-	require.Equal(t, "parameters", config.RuntimeParams["synchronous_commit"]+config.RuntimeParams["options"], " -c work_mem=1MB ")
-}
-
 func TestDiscardedWALCountsAsProgress(t *testing.T) {
-	config, err := dsn.Parse("")
+	config, err := pgconn.ParseConfig("")
 	require.NoError(t, err)
 	local, remote := net.Pipe()
 	defer local.Close()

@@ -10,9 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
@@ -143,9 +140,7 @@ func IsLoginRefused(err error) bool {
 
 // FetchSettings uses a physical replication connection, to which no default of a database or role applies.
 func FetchSettings(ctx context.Context, host Host) (Settings, error) {
-	config := host.Copy()
-	config.RuntimeParams["replication"], config.Password = "true", dsn.FindPassword(host.DSN, config, replicationDatabase)
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	conn, err := host.ConnectPhysical(ctx)
 	if err != nil {
 		return Settings{}, err
 	}

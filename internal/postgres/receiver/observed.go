@@ -107,7 +107,7 @@ func (r *receiver) checkDuringOutage(ctx context.Context, source *pgserver.Serve
 	var exceptions []wire.AsyncException
 	err := source.Describe(checkCtx)
 	if err == nil {
-		exceptions, err = source.ReadAllExceptions(checkCtx, r.options.ApplicationName, source.Host.User) // What it has read counts.
+		exceptions, err = source.ReadAllExceptions(checkCtx, r.options.ApplicationName, source.Host.GetUser()) // What it has read counts.
 	}
 	cancelCheck()
 	if len(exceptions) > 0 && source.StartedAt == "" {

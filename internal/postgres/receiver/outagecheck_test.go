@@ -54,19 +54,22 @@ func serveReplicationCommands(conn net.Conn) {
 // the replication connection answers, and each new connection blocks after its startup message.
 func newServerWithBlockedLogins(t *testing.T) *pgserver.Server {
 	t.Helper()
-	hosts, err := pgserver.ParseHosts([]string{"host=db.example user=epochlog sslmode=disable"}, "epochlog")
+	hosts, err := pgserver.ParseHosts([]string{"host=127.0.0.1 user=epochlog sslmode=disable"}, "epochlog")
 	require.NoError(t, err)
 	host := hosts[0]
-	host.LookupFunc = func(_ context.Context, name string) ([]string, error) { return []string{name}, nil }
-	host.DialFunc = func(context.Context, string, string) (net.Conn, error) {
-		local, remote := net.Pipe()
-		go func() { _, _ = io.Copy(io.Discard, remote) }()
-		return local, nil
+	host.WrapDialer = func(pgconn.DialFunc) pgconn.DialFunc {
+		return func(context.Context, string, string) (net.Conn, error) {
+			local, remote := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, remote) }()
+			return local, nil
+		}
 	}
+	config, err := pgconn.ParseConfig("")
+	require.NoError(t, err)
 	local, remote := net.Pipe()
 	t.Cleanup(func() { _ = local.Close() })
 	go serveReplicationCommands(remote)
-	conn, err := pgconn.Construct(&pgconn.HijackedConn{Conn: local, Config: host.Config})
+	conn, err := pgconn.Construct(&pgconn.HijackedConn{Conn: local, Config: config})
 	require.NoError(t, err)
 	return &pgserver.Server{Conn: conn, Host: host}
 }

@@ -32,8 +32,7 @@ func (r *receiver) runPrecheck(ctx context.Context, source *pgserver.Server, cur
 	ctx, cancel := context.WithTimeout(ctx, precheckTimeout)
 	defer cancel()
 	host := source.Host
-	host.Config = host.Copy()
-	host.RuntimeParams["application_name"] = pgserver.CheckNamePrefix + r.options.ApplicationName
+	host.ApplicationName = pgserver.CheckNamePrefix + r.options.ApplicationName
 	queried, err := pgserver.ConnectSQL(ctx, host)
 	if err != nil {
 		return result

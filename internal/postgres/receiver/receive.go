@@ -217,7 +217,7 @@ func (r *receiver) runSession(ctx context.Context, source *pgserver.Server) erro
 		return err
 	}
 	lastHost := state.Host
-	state.Host, state.User, state.AcceptedNames = pgserver.IdentifyHost(source.Host), source.Host.User, r.options.AcceptedNames
+	state.Host, state.User, state.AcceptedNames = pgserver.IdentifyHost(source.Host), source.Host.GetUser(), r.options.AcceptedNames
 	state.ApplicationName = r.options.ApplicationName
 	current, err := source.ReadSettings(setupCtx)
 	if err != nil {
@@ -325,7 +325,7 @@ func (r *receiver) findStartIn(ctx context.Context, a *logview.View, err error, 
 	if err != nil && !isEmpty {
 		return resumed, state, logview.LogError{Err: err}
 	}
-	describeCtx, cancel := context.WithTimeout(ctx, source.Host.ConnectTimeout)
+	describeCtx, cancel := context.WithTimeout(ctx, source.Host.GetConnectTimeout())
 	defer cancel()
 	if err := source.Describe(describeCtx); err != nil {
 		return resumed, state, err

@@ -13,7 +13,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
@@ -223,18 +222,8 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64, mus
 func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool) error {
 	ctx, cancel := context.WithTimeout(ctx, pgserver.SettingsTimeout)
 	defer cancel()
-	// The password and the certificates may have been replaced since the session began.
-	hosts, err := pgserver.ParseHosts([]string{w.host.DSN}, pgserver.CheckNamePrefix+w.options.ApplicationName)
-	if err != nil {
-		return err
-	}
-	config := hosts[max(0, slices.IndexFunc(hosts, func(host pgserver.Host) bool { return pgserver.FormatHost(host) == pgserver.FormatHost(w.host) }))]
-	config.ValidateConnect = func(_ context.Context, conn *pgconn.PgConn) error {
-		if dsn.GetAddress(conn) != w.address { // One name can have the addresses of several servers.
-			return fmt.Errorf("the server is %s, expected %s", dsn.GetAddress(conn), w.address)
-		}
-		return nil
-	}
+	config := w.host
+	config.ApplicationName, config.ExpectedAddress, config.BuildFrontend = pgserver.CheckNamePrefix+w.options.ApplicationName, w.address, nil
 	if mustReadSettings {
 		current, err := pgserver.FetchSettings(ctx, config)
 		if err != nil {

@@ -2,7 +2,6 @@ package receiver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -18,6 +17,7 @@ import (
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
@@ -127,10 +127,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 
 // getSocket returns the connection from wrapDialer that conn is, or encrypts.
 func getSocket(conn net.Conn) *poller.Conn {
-	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
-		conn = encrypted.NetConn()
-	}
-	return conn.(*poller.Conn)
+	return dsn.GetSocket(conn).(*poller.Conn)
 }
 
 // endStream asks the server to leave COPY mode, which frees the slot and lets it shut down.

@@ -1,0 +1,119 @@
+package dsn
+
+import (
+	"bytes"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/asn1"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+)
+
+const (
+	// minRSABits is the bound of OpenSSL's default security level.
+	minRSABits      = 2048
+	serverKeyUsages = x509.KeyUsageDigitalSignature | x509.KeyUsageKeyEncipherment | x509.KeyUsageKeyAgreement
+)
+
+var commonNameID = asn1.ObjectIdentifier{2, 5, 4, 3}
+
+// trustStore is the content of sslrootcert, sslcrl and sslcrldir.
+type trustStore struct {
+	// roots is nil for the operating system's. It has only self-signed certificates, since OpenSSL ends a chain at no other.
+	roots         *x509.CertPool
+	intermediates []*x509.Certificate
+	// revocations is nil unless revocation is checked.
+	revocations *revocationLists
+}
+
+// loadTrustStore returns nil if the server is not to be verified. In every sslmode, it is verified if the file of sslrootcert exists.
+func (p parameters) loadTrustStore() (*trustStore, error) {
+	if p["sslrootcert"] == systemRoots {
+		return &trustStore{}, nil
+	}
+	path := p.getPath("sslrootcert", ".postgresql/root.crt")
+	if _, err := os.Stat(path); err != nil {
+		if strings.HasPrefix(p["sslmode"], "verify-") {
+			return nil, fmt.Errorf("sslmode=%s needs a root certificate: %w; provide that file, or set sslrootcert (PGSSLROOTCERT) "+
+				"to another or to system", p["sslmode"], err)
+		}
+		return nil, nil
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("sslrootcert: %w", err)
+	}
+	store, blocks := &trustStore{roots: x509.NewCertPool()}, decodePEM(content)
+	if len(blocks) == 0 {
+		return nil, fmt.Errorf("sslrootcert %s has no certificate in PEM form", path)
+	}
+	for _, block := range blocks {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		switch {
+		case err != nil: // As in CertPool.AppendCertsFromPEM. The file may hold revocation lists too.
+		case bytes.Equal(certificate.RawIssuer, certificate.RawSubject):
+			store.roots.AddCert(certificate)
+		default:
+			store.intermediates = append(store.intermediates, certificate)
+		}
+	}
+	store.revocations, err = p.loadRevocationLists(blocks)
+	return store, err
+}
+
+// verifyChain checks the certificates that the server sent, but not their names.
+func (s *trustStore) verifyChain(sent []*x509.Certificate) error {
+	options := x509.VerifyOptions{Roots: s.roots, Intermediates: x509.NewCertPool()}
+	for _, certificate := range slices.Concat(s.intermediates, sent[1:]) {
+		options.Intermediates.AddCert(certificate)
+	}
+	chains, err := sent[0].Verify(options)
+	if err != nil {
+		return fmt.Errorf("the server's certificate failed verification against sslrootcert: %w", err)
+	}
+	if sent[0].KeyUsage != 0 && sent[0].KeyUsage&serverKeyUsages == 0 {
+		return fmt.Errorf("the key usage of the certificate %q is not that of a TLS server", sent[0].Subject)
+	}
+	// OpenSSL builds one chain, so a revocation in any must count.
+	for _, chain := range chains {
+		for index, certificate := range chain {
+			if key, isRSA := certificate.PublicKey.(*rsa.PublicKey); isRSA && key.N.BitLen() < minRSABits {
+				return fmt.Errorf("the certificate %q has an RSA key of %d bits, expected %d", certificate.Subject, key.N.BitLen(), minRSABits)
+			}
+			if s.revocations == nil {
+				continue
+			}
+			if err := s.revocations.checkCertificate(certificate, chain[min(index+1, len(chain)-1)]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// verifyHostName differs from Certificate.VerifyHostname in that an IP address may match a DNS name,
+// and that the common name counts if the certificate has no alternative name of the host's type.
+func verifyHostName(certificate *x509.Certificate, host string) error {
+	address, names := net.ParseIP(host), slices.Clone(certificate.DNSNames)
+	if slices.ContainsFunc(certificate.IPAddresses, address.Equal) {
+		return nil
+	}
+	if address == nil && len(names) == 0 || address != nil && len(certificate.IPAddresses) == 0 {
+		for _, attribute := range certificate.Subject.Names {
+			if attribute.Type.Equal(commonNameID) {
+				names = append(names, fmt.Sprint(attribute.Value))
+				break
+			}
+		}
+	}
+	label, domain, _ := strings.Cut(host, ".")
+	for _, name := range names {
+		if strings.EqualFold(name, host) || label != "" && domain != "" && strings.EqualFold(name, "*."+domain) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the server's certificate for %q and %v does not match the host name %q", names, certificate.IPAddresses, host)
+}
