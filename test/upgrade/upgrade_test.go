@@ -49,8 +49,9 @@ func formatRecords(first, end int) string {
 }
 
 // lockAddresses makes concurrent runs take turns, since the stored configurations fix the addresses.
+// The lock is not under TMPDIR, which differs between the jobs of test/runner.
 func lockAddresses(t *testing.T) {
-	lock, err := os.OpenFile(filepath.Join(os.TempDir(), fmt.Sprintf("epochlog-upgrade-%d.lock", os.Getuid())), os.O_CREATE, 0o600)
+	lock, err := os.OpenFile(fmt.Sprintf("/tmp/epochlog-upgrade-%d.lock", os.Getuid()), os.O_CREATE, 0o600)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = lock.Close() })
 	require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
