@@ -28,6 +28,7 @@ has the current figures.
 | [one account of history](one-account-of-history.md) | How does one function decide who keeps, fetches and has lost which log? |
 | [remaining-exemptions](remaining-exemptions.md) | What do the history checks still exempt, and why? |
 | [history-baseline](history-baseline.md) | How does any primary notice a loss, whatever became of the other disks? |
+| [window-changes](window-changes.md) | When does a change of a window apply to a member that is silent? |
 | [retention](retention.md) | How do holds survive a change of primary, and which changes keep the last copy? |
 | [catch-up-pacing](catch-up-pacing.md) | How did fixed pacers keep seeding and cold reads from delaying writes? |
 | [queue-prediction](queue-prediction.md) | How is our own queue told from jitter, and when does a link need more connections? |
@@ -345,7 +346,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A skip among the lost epochs defeated the next skip](bugs/bug-second-skip-reuses-term.md)
 - [Seeds that failed at 12a52cf](bugs/bug-seeds-that-failed-at-12a52cf.md)
 - [A large WAL record stalled `postgres serve`](bugs/bug-serve-large-record.md)
-- [A shorter window of a member hides trimmed records without a refusal (open)](bugs/bug-shorter-window-hides-trimmed-records.md)
+- [A shorter window of a member hid trimmed records without a refusal](bugs/bug-shorter-window-hides-trimmed-records.md)
 - [A silent member could be removed with log that it had just copied](bugs/bug-silent-member-leaves-with-unreported-log.md)
 - [Reads by time started too early on a former primary](bugs/bug-since-on-former-primary.md)
 - [A retirement never ended if the spare's flushes were slow](bugs/bug-slow-candidate-blocks-retirement.md)
@@ -388,7 +389,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`restore-wal` refused targets that PostgreSQL accepts](bugs/bug-target-time-formats.md)
 - [A read by time called existing log released](bugs/bug-time-called-released.md)
 - [Trials for the commit set made standbys flap between their relay and the primary](bugs/bug-trial-cancels-relay.md)
-- [A trim deletes the last copy of an emptied member's window (open)](bugs/bug-trim-after-unreported-disk-loss.md)
+- [A trim deleted the last copy of an emptied member's window](bugs/bug-trim-after-unreported-disk-loss.md)
 - [One witness address failed every `Trim`](bugs/bug-trim-fails-on-one-rejecting-witness.md)
 - [A trim never passed a frozen witness](bugs/bug-trim-stays-on-frozen-witness.md)
 - [Regular trims blocked other changes](bugs/bug-trims-starve-other-changes.md)
@@ -415,7 +416,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Appends waited over 200 ms on a host that was short of processor time](bugs/bug-waits-over-200-ms-on-a-busy-host.md)
 - [A node quarantined its whole log on weak evidence](bugs/bug-whole-log-quarantined.md)
 - [A window change stopped a standby's release of log while another needed a resync](bugs/bug-window-change-pins-absent-log.md)
-- [A window that grew while members were cut off was followed by a recorded loss (open)](bugs/bug-window-grows-while-members-are-cut-off.md)
+- [A window that grew while members were cut off was followed by a recorded loss](bugs/bug-window-grows-while-members-are-cut-off.md)
 - [The fence accepted an exception that the operator had withdrawn](bugs/bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bugs/bug-witness-exits-with-zero.md)
 - [A zero-padded offset was read as octal](bugs/bug-zero-padded-offset.md)

@@ -1,5 +1,7 @@
 # What the windows are owed, stored by the witnesses
 
+[Window changes](window-changes.md) gives each window its own absent log, ends the limit below, and traces the four failures that were left.
+
 ## The problem
 
 At 12a52cf, 38 of 100,000 new seeds failed. In 12, a window had lost log and no loss was recorded, and in 3 a loss was invented. The check also had two

@@ -65,8 +65,8 @@ Two more failures were faults of the ledger:
 - **Seed 611 (60 steps), `copy`.** The ledger held for a new archive all that the members' own windows covered. The archive has always been documented to start with the policy's window, and the 50 records had left
   every window. Older log is now required of the archive while a member's window covers it, and for good once the archive has stored it.
 - **Seed 604 (60 steps), `copy`, `complete` and `released`.** A stopped member lost its disk, and a trim then deleted the other copies of its window. Until that member reports, no process can tell this from a trim
-  that precedes the wipe. The product recorded the loss, after which `complete` and `released` are the documented answers. That is an [open bug](bugs/bug-trim-after-unreported-disk-loss.md): the ledger marks just those records as expected losses, and `check` must show them.
-  `TestTrimAfterAWipeKeepsTheWindowOrShowsItsLoss` has both orders of the report and the trim.
+  that precedes the wipe. The product recorded the loss, after which `complete` and `released` are the documented answers. That bug has since been [fixed](bugs/bug-trim-after-unreported-disk-loss.md), and the ledger excuses no such loss.
+  `TestTrimAfterAWipeKeepsTheWindow` has both orders of the report and the trim.
 
 ## Left open
 

@@ -18,9 +18,12 @@ func newTrimCommand() *cobra.Command {
 at a time, once no standby needs them. OFFSET may not exceed the saved offset.
 
 A node with a size or a duration as its own history window keeps what that window
-covers, and the command names it. Archived records stay readable until archive_age.
-With --allow-history-loss, which needs the admin role, every node discards the
-records, and the archive hides them.
+covers, and the command names it. Until that node has reported that it still has those
+records, the others keep them on disk too, unless they are short of space. If it does not
+report in time, the trim is committed, and the command names it and exits with 4.
+
+Archived records stay readable until archive_age. With --allow-history-loss, which
+needs the admin role, every node discards the records, and the archive hides them.
 
 A log of PostgreSQL's WAL can only be trimmed whole, to start over, while no
 receiver is connected. Otherwise use "epochlog postgres trim".

@@ -1,14 +1,9 @@
-# A shorter window of a member hides trimmed records without a refusal (open)
+# A shorter window of a member hid trimmed records without a refusal
 
-**Found by:** the simulator, in 1 of 4,000 seeds.
-
-**Symptom:** A member's own window of 1 h covered records before the trim offset. `standby set` ended that window without `--allow-history-loss`, and reads of those records then failed with `released`.
-
-**Cause:** `FindHistoryLoss` subtracts the log that the policy's window keeps by position, from the start of the segment that has the trim offset. That segment stays on disk,
-but a node hides its records before the trim offset at once. The change is refused as expected if the window also covers an earlier segment.
-
-**Extent:** Only records of one segment, which the application has trimmed. The former window makes them readable again until that segment is released.
-
-**Why it is open:** No fix was tried, for lack of time. The guard would have to count the records before `TrimOffset` as lost unless the new window outlasts the trim.
-
-**Test:** `sim.TestShorterWindowIsRefusedIfItHidesTrimmedRecords` is marked.
+- **Found by:** the simulator, in 1 of 4,000 seeds.
+- **Symptom:** a member's own window of 1 h covered records before the trim offset. `standby set` ended that window without `--allow-history-loss`, and reads of those records then failed with `released`.
+- **Cause:** the guard subtracted the log that the policy's window keeps by position, from the start of the segment that has the trim offset. That segment stays on disk,
+  but a node hides its records before the trim offset. The end of an archive had the same fault, and an allowed loss of those records was not recorded.
+- **Fix:** one function subtracts the policy's log, and leaves the trimmed records. Their positions are unknown, so one byte stands for them.
+- **Wrong guess:** that a new window which outlasts the trim makes the change safe. One of 1 byte outlasts it, and hides the same records.
+- **Tests:** `sim.TestShorterWindowIsRefusedIfItHidesTrimmedRecords`, `topology.TestTrimmedRecordsOfAKeptSegmentAreALoss`.

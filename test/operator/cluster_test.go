@@ -23,6 +23,7 @@ const (
 	reserveBytes = 256 << 20
 
 	exitRefused = 3
+	exitUnknown = 4
 )
 
 var (

@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -182,28 +181,6 @@ func (c *cluster) setMemberWindow(name, text string, flag lossFlag) bool {
 	}, "standby", "set", name, "history", text)
 }
 
-const unreportedDiskLossIssue = "A trim can delete the last copy of an emptied member's window"
-
-// excuseUnreportedDiskLoss runs deleteRecords, which enters an explicit deletion in the ledger. Until a wiped member reports, that
-// cannot be told from a wipe after the deletion, so its window may lose the deleted records that its disk lacks. check must show that loss.
-func (c *cluster) excuseUnreportedDiskLoss(deleteRecords func()) {
-	listRequiredOfOthers := func(name string) offsetSet {
-		return c.ledger.listRequired(slices.DeleteFunc(c.ledger.listMemberPromises(), func(p *promise) bool { return p == c.ledger.own[name] })...)
-	}
-	previous := map[string]offsetSet{}
-	for _, name := range c.wiped {
-		previous[name] = listRequiredOfOthers(name)
-	}
-	deleteRecords()
-	for name, required := range previous {
-		stored, _ := c.inspectDisk(name)
-		if deleted := required.Subtract(listRequiredOfOthers(name)).Subtract(stored.certain); len(deleted) > 0 && c.ledger.own[name] != nil {
-			knownbug.AllowFailure(c.t, unreportedDiskLossIssue, "may lose", fmt.Errorf("the window of %s may lose %v", name, deleted))
-			c.ledger.excuse(deleted, c.ledger.own[name])
-		}
-	}
-}
-
 func (c *cluster) setPolicyWindow(text string) bool {
 	c.t.Helper()
 	window, key := c.parseWindow(text), "history_bytes"
@@ -214,7 +191,7 @@ func (c *cluster) setPolicyWindow(text string) bool {
 	}
 	isCommitted := c.submit("policy", "set", key, text)
 	if isCommitted {
-		c.excuseUnreportedDiskLoss(func() { c.ledger.setPolicy(*window) })
+		c.ledger.setPolicy(*window)
 	}
 	return isCommitted
 }
@@ -249,7 +226,7 @@ func (c *cluster) trimLog(offset int, flag lossFlag) bool {
 	c.t.Helper()
 	isCommitted := c.submitWithFlag(flag, "trim", strconv.Itoa(offset))
 	if isCommitted {
-		c.excuseUnreportedDiskLoss(func() { c.ledger.trim(offset, bool(flag)) })
+		c.ledger.trim(offset, bool(flag))
 		if archive := c.ledger.archive; archive != nil && len(c.listArchivedObjects()) == 0 { // It may have yet to start.
 			archive.bounds = archive.bounds.Subtract(newOffsetSet(0, offset))
 		}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -153,8 +152,8 @@ func TestCheckShowsWhatTheHoldLimitCostALongWindow(t *testing.T) {
 	require.Equal(t, "records are lost", len(c.listLost()) > 0, true)
 }
 
-// Only the window of east-1 outlasts the trim. The others can hold log for it only once it has reported its empty disk.
-func TestTrimAfterAWipeKeepsTheWindowOrShowsItsLoss(t *testing.T) {
+// Only the window of east-1 outlasts the trim.
+func TestTrimAfterAWipeKeepsTheWindow(t *testing.T) {
 	t.Parallel()
 	for _, hasReported := range []bool{false, true} {
 		t.Run(fmt.Sprint("reported=", hasReported), func(t *testing.T) {
@@ -169,20 +168,22 @@ func TestTrimAfterAWipeKeepsTheWindowOrShowsItsLoss(t *testing.T) {
 				start()
 				c.waitUntilCurrent("east-1")
 			}
-			c.expectCommitted(c.trimLog(c.ledger.getSavedEnd()/2, keepHistory))
+			offset := c.ledger.getSavedEnd() / 2
+			c.expectCommitted(c.trimLog(offset, keepHistory))
 			if !hasReported {
-				c.waitUntilReleased(0, mainNodes...)
+				c.waitUntil(func(*status) error {
+					result := c.Run("", "trim", fmt.Sprint(offset), "--timeout", "1s")
+					if result.Status != exitUnknown || !strings.Contains(result.Stderr, "waiting for a report from east-1") {
+						return fmt.Errorf("expected status %d and the name east-1: %v", exitUnknown, result)
+					}
+					return nil
+				})
+				c.checkState()
 			}
 			c.checkRecovery()
-			var err error
-			if lost := c.listLost(); len(lost) > 0 {
-				err = fmt.Errorf("the window of east-1 has lost %v", lost)
-			}
-			if hasReported {
-				require.NoError(t, err)
-			} else {
-				knownbug.ExpectFailure(t, unreportedDiskLossIssue, "has lost", err)
-			}
+			require.Equal(t, "number of lost ranges", len(c.listLost()), 0)
+			c.waitUntilReleased(0, mainNodes...)
+			c.MustRun("", "trim", fmt.Sprint(offset), "--wait")
 		})
 	}
 }

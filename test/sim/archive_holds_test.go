@@ -247,7 +247,7 @@ func TestLossOfAnObjectBeforeTheStartOffsetIsRecorded(t *testing.T) {
 		segment := c.archiveOlderLog()
 		c.setOwnWindow(c.n6, "default")
 		c.waitFor("the nodes have released the segment", func() bool { return c.haveRunningNodesReleased(segment.End.Position) })
-		c.ledger.hasCauseOfLoss, c.store.destroyed = true, ids.RangeSet{segment.GetRange()}
+		c.store.destroyed = ids.RangeSet{segment.GetRange()}
 		c.flipObjectBit(segment.Key)
 		c.requireFailedRead(c.n1, segment)
 		c.ledger.gone = c.ledger.gone.Union(c.store.destroyed) // The ledger does not see a flipped bit in an object.
@@ -286,7 +286,7 @@ func TestSecondLossOfAReleasedObjectIsRecorded(t *testing.T) {
 				c.waitFor("the nodes have released the segment", func() bool { return c.haveRunningNodesReleased(segment.End.Position) })
 				damaged := ids.RangeSet{segment.GetRange()}
 				loseObject := func() {
-					c.ledger.hasCauseOfLoss, c.store.destroyed = true, damaged
+					c.store.destroyed = damaged
 					c.flipObjectBit(segment.Key)
 					c.requireFailedRead(c.n1, segment)
 					c.ledger.gone = c.ledger.gone.Union(damaged) // The ledger does not see a flipped bit in an object.

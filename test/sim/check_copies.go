@@ -27,12 +27,29 @@ func (s *simulation) checkDroppedCopy(holder string, dropped ids.RangeSet, decid
 		if last := s.findRecords(covered.Subtract(h.destroyed).Subtract(s.getFlipped(h)).Subtract(s.store.destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
 			s.fail(checkCopies, "%s gave up the last copy of %+v, which a window of %s covers", holder, last.Start, h)
 		}
+		s.checkEmptiedWindow(holder, gone, h, decidedIn)
+		if findMemberAt(newest, h).History != nil && s.hasLostHoldSince(h, decidedIn) {
+			s.ledger.causes.excused = s.ledger.causes.excused.Union(gone)
+		}
 		s.recordLoss(covered, s.getConfiguration(decidedIn))
 	}
 	for _, inherited := range s.ledger.inherited {
 		if last := s.findRecords(s.selectCovered(gone.Intersect(inherited.ranges), inherited.claim).Subtract(s.getAllDestroyed())); last != nil {
 			s.fail(checkCopies, "%s gave up the last copy of %+v, which the window of %s would cover had that not been removed", holder, last.Start, inherited.name)
 		}
+	}
+}
+
+// checkEmptiedWindow requires that no trim or shorter window deletes the last copy of log that h had lost with
+// its disk before that change. Only a lack of space, or the end of its hold, may.
+func (s *simulation) checkEmptiedWindow(holder string, gone ids.RangeSet, h *host, decidedIn ids.Epoch) {
+	if h.lostDataIn == 0 || decidedIn <= h.lostDataIn || s.hasSmallDisk || s.hasLostHoldSince(h, h.lostDataIn) {
+		return
+	}
+	emptied := gone.Intersect(s.ledger.causes.getUnrepaired(h)).Subtract(h.flippedSegments) // Its report need not show a flipped bit.
+	deleted := s.selectCovered(s.selectCoveredSince(emptied, h, h.lostDataIn), getPolicyClaim(s.getConfiguration(h.lostDataIn)))
+	if last := s.findRecords(deleted); last != nil {
+		s.fail(checkCopies, "%s deleted the last copy of %+v, which the window of the emptied %s covers", holder, last.Start, h)
 	}
 }
 
@@ -70,6 +87,7 @@ func (n *nodeShell) observeCopy(mayBeDamage bool) {
 	case mayBeDamage && d.hasRegressed && n.host.lostDataIn > 0:
 		s.recordDestruction(n.host, dropped)
 	case s.findMember(n.host) != nil:
+		s.ledger.causes.recordRelease(n.host, dropped)
 		s.checkDroppedCopy(string(n.boot), dropped, max(1, n.getEpoch()))
 	}
 }
@@ -119,6 +137,9 @@ func (s *simulation) checkDepartures(previous, next *topology.Configuration, cha
 			// Log that was lost before, and that a start has just brought back, is in no report yet.
 			revived := h.getUnknownTo(s.getPrimaryHost()).Intersect(s.ledger.gone)
 			gone := s.checkLastCopies(h.Name, s.getCopy(h).Subtract(revived), next, h.mayLoseHistory)
+			if h.mayLoseHistory {
+				s.ledger.causes.excuseLastReport(h)
+			}
 			s.recordLoss(gone, next)
 			s.checkCopyCount(h, next)
 		}
@@ -154,8 +175,15 @@ func (s *simulation) checkLastCopies(holder string, had ids.RangeSet, next *topo
 		s.count("last copy was given up on request")
 	}
 	s.ledger.gone = s.ledger.gone.Union(gone)
+	if isLossAllowed || slices.ContainsFunc(next.Members, hasLostOwnWindow) {
+		s.ledger.causes.excused = s.ledger.causes.excused.Union(gone)
+	}
 	s.ledger.isLossAllowed = s.ledger.isLossAllowed || isLossAllowed && len(gone) > 0
 	return gone
+}
+
+func hasLostOwnWindow(member topology.Member) bool {
+	return member.State == topology.StateNeedsResync && member.History != nil
 }
 
 // checkCopyCount requires that a reachable member leaves the policy's window with sync_standbys + 1
@@ -205,6 +233,7 @@ func (s *simulation) observeDisturbances() {
 	// Once every member has heard of a node's log, no later fault makes it unknown again.
 	members := s.listMemberHosts(s.getNewest())
 	for _, h := range members {
+		s.ledger.causes.forgetReportedReleases(h)
 		if h.unreported != nil && !slices.ContainsFunc(members, func(observer *host) bool { return h.getUnknownTo(observer) != nil }) {
 			s.ledger.gone = s.ledger.gone.Subtract(s.getCopy(h).Intersect(h.unreported))
 			h.unreported, h.admitted = nil, nil
@@ -231,8 +260,8 @@ func (s *simulation) checkRecordedLoss(previous *topology.Configuration, change 
 	if kept := s.findRecords(recorded.Subtract(s.ledger.gone).Subtract(s.selectGone(recorded, previous))); kept != nil {
 		s.fail(checkCopies, "%+v is recorded as lost, and a holder has it", kept.Start)
 	}
-	if !s.ledger.hasCauseOfLoss {
-		s.fail(checkCopies, "%+v is recorded as lost, without a disk fault, a limit or an operator's permission", change.Lost)
+	if unexplained := s.selectUnexplained(recorded); s.findRecords(unexplained) != nil {
+		s.fail(checkCopies, "%+v is recorded as lost, without a disk fault, a limit or an operator's permission", unexplained)
 	}
 }
 

@@ -118,7 +118,7 @@ func (s *simulation) recordOverride(change topology.Change) {
 	}
 	s.hasLostDisk, s.lastSavedCall = true, nil
 	s.startTimeline(s.getNewest().Term)
-	s.ledger = ledger{floor: ids.UnboundedPoint, hasCauseOfLoss: true}
+	s.ledger = ledger{floor: ids.UnboundedPoint}
 	for _, h := range s.listHosts(kindNode) {
 		h.disk.hasRegressed, h.destroyed = true, nil
 		if len(h.disk.flips) == 0 {

@@ -107,6 +107,7 @@ func (s *simulation) isCovered(configuration *topology.Configuration, member *to
 // those of the time of the request, and the members those of the commit.
 func (s *simulation) checkShorterWindow(previous, next *topology.Configuration, change topology.Change) {
 	survey := s.operations[change.Request].disks
+	s.checkHiddenRecords(previous, next, change)
 	last := s.findLastCopy(previous, change.Name, survey)
 	if last == nil {
 		return
@@ -122,6 +123,22 @@ func (s *simulation) checkShorterWindow(previous, next *topology.Configuration, 
 		s.fail(checkCopies, "the shorter window of %s gives up the last copy of %+v; the evidence is %+v", change.Name, last.Start, change.Copies)
 	} else if !isKept {
 		s.count("last copy was given up on request")
+	}
+}
+
+// checkHiddenRecords requires a permission for ending the only window that outlasts a trim. Other
+// members may store its records, in the segment of the trim offset, but they do not serve those.
+func (s *simulation) checkHiddenRecords(previous, next *topology.Configuration, change topology.Change) {
+	outlastsTrim := func(member topology.Member) bool { return member.History != nil && !member.History.UntilTrim }
+	subject, survey := previous.FindMemberByName(change.Name), s.operations[change.Request].disks
+	if change.AllowHistoryLoss || previous.TrimOffset == previous.ForcedTrimOffset || subject.Retiring ||
+		!outlastsTrim(*subject) || slices.ContainsFunc(next.Members, outlastsTrim) {
+		return
+	}
+	stored := s.selectFollowed(survey.stored[s.hostsByAddress[subject.Address]].intact).Subtract(ids.NewSuffix(ids.Point{Position: survey.saved}))
+	trimmed := s.findRecordRange(previous.TrimOffset - 1).Intersect(stored)
+	if hidden := s.findRecords(s.selectCovered(trimmed, listClaims(previous, subject)[1])); hidden != nil && !s.isArchived(hidden) {
+		s.fail(checkCopies, "the shorter window of %s hides %+v, which it covered; the evidence is %+v", change.Name, hidden.Start, change.Copies)
 	}
 }
 

@@ -28,8 +28,8 @@ type ledger struct {
 	recorded ids.RangeSet
 	// inherited holds the windows of members that left without --allow-history-loss.
 	inherited []inheritedClaim
-	// hasCauseOfLoss is set by a disk fault, a stated limit or an operator's permission.
-	hasCauseOfLoss bool
+	// causes says which log may be recorded as lost.
+	causes lossCauses
 	// isLossAllowed is set when a holder leaves with a last copy, by --allow-history-loss.
 	isLossAllowed bool
 }
@@ -227,7 +227,8 @@ func (s *simulation) getAllDestroyed() (destroyed ids.RangeSet) {
 // recordDestruction runs after a fault has taken destroyed from the disk of h.
 func (s *simulation) recordDestruction(h *host, destroyed ids.RangeSet) {
 	h.destroyed = h.destroyed.Union(destroyed)
-	s.ledger.gone, s.ledger.hasCauseOfLoss = s.ledger.gone.Union(s.selectUnknown(destroyed)), true
+	s.ledger.gone = s.ledger.gone.Union(s.selectUnknown(destroyed))
+	s.ledger.causes.recordFault(h, destroyed)
 	if s.findMember(h) != nil {
 		s.recordLoss(s.selectGone(destroyed, s.getNewest()).Subtract(h.getUnknownTo(s.getPrimaryHost())), s.getNewest())
 	}
@@ -262,7 +263,6 @@ func (s *simulation) updateLedger(previous, next *topology.Configuration, change
 		}
 	}
 	isLimit := slices.Contains([]topology.Kind{topology.KindDropHold, topology.KindDropArchiveHold, topology.KindSkipArchive}, change.Kind)
-	l.hasCauseOfLoss = l.hasCauseOfLoss || isLimit || change.AllowHistoryLoss
 	isWindowChanged := previous.Policy.History != next.Policy.History || previous.Policy.Archive != next.Policy.Archive ||
 		change.Kind == topology.KindSetMember && !reflect.DeepEqual(previous.FindMemberByName(change.Name).History, next.FindMemberByName(change.Name).History)
 	if isLimit || isWindowChanged || change.Kind == topology.KindTrim || change.Kind == topology.KindRemoveStandby && change.AllowHistoryLoss {

@@ -1,37 +1,133 @@
 package sim
 
 import (
-	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
+// keepHistoryBeyondTrim is a configure function under which only the window of n6 outlasts a trim.
+func keepHistoryBeyondTrim(p *parameters) { keepHistory(p); giveLongWindow(p) }
+
+func (c *scenario) trimHalf() {
+	c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset() / 2})
+}
+
 // The trim offset is in the first segment, and only the window of n6 covers the records before it.
 func TestShorterWindowIsRefusedIfItHidesTrimmedRecords(t *testing.T) {
-	const issue = "A shorter window of a member can hide trimmed records without a refusal"
-	configure := func(p *parameters) { useSteadyLoad(p); useLargeSegments(p); keepHistory(p); giveLongWindow(p) }
-	runScenario(t, configure, func(c *scenario) {
-		c.stopLoad()
-		c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset() / 2})
-		c.runFor(time.Second)
-		c.requireRecord(c.n6, 0)
+	for _, window := range []string{"default", "until_trim", "1B"} {
+		t.Run(window, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { useSteadyLoad(p); useLargeSegments(p); keepHistoryBeyondTrim(p) }, func(c *scenario) {
+				c.stopLoad()
+				c.trimHalf()
+				c.runFor(time.Second)
+				shortening := c.attachCopies(topology.Change{Kind: topology.KindSetMember, Name: c.n6.Name, Key: "history", Value: window})
+				submitted := c.submitChange(c.waitForWitnessLeader(c.witnesses...), shortening)
+				c.waitFor("the change of the window is answered", func() bool { return submitted.isAnswered })
+				hidden := topology.FormatRanges([]topology.OffsetRange{{First: 0, End: c.getNewest().TrimOffset}})
+				c.require(!submitted.isCommitted && strings.Contains(submitted.err.Error(), hidden),
+					"isCommitted = %v with error %v, expected a refusal that names %s", submitted.isCommitted, submitted.err, hidden)
+				c.runFor(time.Second)
+				c.requireRecord(c.n6, 0)
+
+				shortening.AllowHistoryLoss = true
+				c.commitChange(c.attachCopies(shortening))
+				c.runFor(time.Second)
+				recorded := topology.FormatRanges(topology.ListOffsetRanges(c.getNewest().GetLostRanges()))
+				c.require(recorded == hidden, "the recorded loss is %s, expected %s", recorded, hidden)
+				c.isLoadEnabled = true
+			})
+		})
+	}
+}
+
+// windowCuts are the changes after which only the window of n6 covers the first record.
+var windowCuts = map[string]func(*scenario){
+	"trim":           (*scenario).trimHalf,
+	"shorter policy": func(c *scenario) { c.setPolicy("history_bytes", "16KiB") },
+}
+
+func TestDeletionKeepsTheWindowOfAMemberThatHasNotReportedItsEmptyDisk(t *testing.T) {
+	for name, cutWindow := range windowCuts {
+		for _, isNoticed := range []bool{false, true} {
+			t.Run(name+", silence is noticed: "+strconv.FormatBool(isNoticed), func(t *testing.T) {
+				runScenario(t, keepHistoryBeyondTrim, func(c *scenario) {
+					c.writeHistory(128 << 10)
+					c.n6.cutPower()
+					c.n6.wipeDisk()
+					if isNoticed {
+						c.runFor(5 * time.Second)
+					}
+					cutWindow(c)
+					c.runFor(time.Second)
+					c.switchOver()
+					c.runFor(time.Second)
+					status := c.findStandbyStatus(c.n6)
+					c.require(status.UnconfirmedBytes > 0, "the status of n6 has UnconfirmedBytes %d", status.UnconfirmedBytes)
+					c.n6.startProcess()
+					c.waitForWholeLog(c.n6, 0)
+					c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 0 })
+					c.requireCount("epoch: record_loss", 0)
+				})
+			})
+		}
+	}
+}
+
+func TestShorterWindowIsRefusedWhileTheOthersKeepItsLog(t *testing.T) {
+	runScenario(t, keepHistoryBeyondTrim, func(c *scenario) {
+		c.writeHistory(1 << 20)
+		c.n6.wipeDisk()
+		c.trimHalf()
+		c.n6.bytesPerSecond = 40 << 10
+		c.n6.startProcess()
+		c.waitForCatchUp(c.n6)
 		shortening := c.attachCopies(topology.Change{Kind: topology.KindSetMember, Name: c.n6.Name, Key: "history", Value: "default"})
 		submitted := c.submitChange(c.waitForWitnessLeader(c.witnesses...), shortening)
 		c.waitFor("the change of the window is answered", func() bool { return submitted.isAnswered })
-		c.runFor(time.Second)
-		var err error
-		if refusal := c.findRefusal(c.n6, 0); refusal != nil {
-			err = fmt.Errorf("set_member without AllowHistoryLoss has isCommitted = %v, and n6 then refuses offset 0: %w", submitted.isCommitted, refusal)
-		}
-		knownbug.ExpectFailure(t, issue, "isCommitted = true, and n6 then refuses offset 0: .*released", err)
+		c.require(!submitted.isCommitted, "the window of n6 has ended, and no other covers the trimmed records that it had yet to copy")
+		c.n6.bytesPerSecond = 0
+		c.waitForWholeLog(c.n6, 0)
+	})
+}
 
-		// The segment is still stored, so the former window makes its records readable again.
-		c.setOwnWindow(c.n6, "1h")
-		c.runFor(time.Second)
-		c.requireRecord(c.n6, 0)
-		c.isLoadEnabled = true
+func TestLogThatAwaitsAReportIsReleasedBeforeAHoldIsDropped(t *testing.T) {
+	for name, cutWindow := range windowCuts {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, keepHistoryBeyondTrim, func(c *scenario) {
+				c.writeHistory(2 << 20)
+				c.runFor(10 * time.Second) // The measured write rate falls.
+				c.n6.killProcess()
+				c.runFor(3 * time.Second)
+				cutWindow(c)
+				c.runFor(time.Second)
+				c.require(c.n4.getNode().first == 0, "n4 has released log before n6 has reported")
+				c.hasSmallDisk = true
+				c.n4.disk.memory.SetCapacity(c.n4.disk.memory.GetUsedBytes() + c.reserveBytes + 2<<10)
+				c.runFor(3 * time.Second)
+				c.require(c.n4.getNode().first > 0, "n4 is short of space, and has released no log")
+				c.require(c.n5.getNode().first == 0, "n5 has space, and has released log")
+				c.requireCount("epoch: drop_hold", 0)
+				c.n4.disk.memory.SetCapacity(c.diskBytes)
+				c.n6.startProcess()
+			})
+		})
+	}
+}
+
+// Each trim is committed before n6 has reported the previous one.
+func TestFrequentTrimsReleaseLogBesideALongerWindow(t *testing.T) {
+	runScenario(t, keepHistoryBeyondTrim, func(c *scenario) {
+		c.writeHistory(128 << 10)
+		c.linkFaults[c.n6] = linkFault{extraRoundTrip: 300 * time.Millisecond}
+		for deadline := c.now + 3*time.Second; c.n1.getNode().first == 0; {
+			c.require(c.now < deadline, "n1 has released no log up to the trim offset %d", c.getNewest().TrimOffset)
+			offset := min(c.getNewest().TrimOffset+3, c.getNewestTimeline().getSavedOffset())
+			c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: offset})
+		}
+		delete(c.linkFaults, c.n6)
 	})
 }

@@ -34,7 +34,7 @@ func TestUnreadableLogIsLostOnlyOnEvidence(t *testing.T) {
 		configuration := &topology.Configuration{Archive: topology.Archive{ID: "store", Ancestors: test.ancestors}}
 		holder := (&Coordinator{extent: &test.extent, isExtentCurrent: true}).DescribeHolder(configuration, nil)
 		locateStart := func(topology.HistoryWindow, ids.Offset) ids.Point { return ids.Point{} }
-		plan := retention.Decide(&retention.Input{Configuration: configuration, Locate: locateStart, Holders: []retention.Holder{holder}, Observed: all})
+		plan := retention.Decide(&retention.Input{Configuration: configuration, Locate: locateStart, Holders: []retention.Holder{holder}, Destroyed: all})
 		if !slices.Equal(plan.Lost, test.expected) {
 			t.Errorf("%s: Lost is %v, expected %v", name, plan.Lost, test.expected)
 		}

@@ -20,7 +20,10 @@ const (
 // the baseline, drops a hold at a stated limit, lets a retiring holder leave, or records a loss or its end.
 func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 	if p.plan.IsBaselineDue {
-		return topology.Change{Kind: topology.KindSetBaseline, Absent: p.plan.Absent}, true
+		next := &p.plan.Baseline
+		return topology.Change{
+			Kind: topology.KindSetBaseline, Absent: next.Absent, Windows: next.Windows, SilentCopies: next.SilentCopies,
+		}, true
 	}
 	if change, found := p.findArchiveGap(c); found {
 		return change, true
@@ -134,19 +137,31 @@ func (p *Planner) listAwaitedHolders(s *Standby) (names []string) {
 }
 
 // measurePinnedBytes returns the most log that any member keeps outside its windows because member has yet to backfill it.
-func (p *Planner) measurePinnedBytes(member ids.MemberID) (pinnedBytes int64) {
+func (p *Planner) measurePinnedBytes(member ids.MemberID) int64 {
 	assignment := p.plan.Find(member)
 	backfill := assignment.Held
 	if !assignment.HasNoHold {
 		backfill = backfill.Subtract(ids.NewSuffix(ids.Point{Position: assignment.End}))
 	}
+	return p.measureKeptBytes(assignment, backfill, false)
+}
+
+// measureUnconfirmedBytes returns the most log that any member keeps outside its windows until holder reports.
+func (p *Planner) measureUnconfirmedBytes(holder *retention.Assignment) int64 {
+	return p.measureKeptBytes(holder, holder.Unconfirmed, true)
+}
+
+// measureKeptBytes returns the most log that a reachable member other than holder keeps outside its windows because of kept.
+func (p *Planner) measureKeptBytes(holder *retention.Assignment, kept ids.RangeSet, needsSpace bool) (keptBytes int64) {
 	for index := range p.plan.Assignments {
-		if other := &p.plan.Assignments[index]; len(backfill) > 0 && other != assignment && other.Member != topology.ArchiveHolder && other.Contact >= retention.Reachable {
-			pinned := ids.NewRangeSet(ids.Range{First: backfill.Intersect(other.Has).GetFirst(), End: other.Windows.GetStart()})
-			pinnedBytes = max(pinnedBytes, pinned.Intersect(other.Has).CountBytes())
+		node := &p.plan.Assignments[index]
+		isKeeping := node != holder && node.Member != topology.ArchiveHolder && node.Contact >= retention.Reachable
+		if len(kept) > 0 && isKeeping && (!needsSpace || !node.IsShortOfSpace) {
+			pinned := ids.NewRangeSet(ids.Range{First: kept.Intersect(node.Has).GetFirst(), End: node.Windows.GetStart()})
+			keptBytes = max(keptBytes, pinned.Intersect(node.Has).CountBytes())
 		}
 	}
-	return pinnedBytes
+	return keptBytes
 }
 
 // measureRetainedBytes returns the saved log of node from pin on, if pin keeps any outside its windows.
@@ -196,7 +211,7 @@ func (p *Planner) findExcessiveHold(c *Cluster) (*Standby, string) {
 		}
 	}
 	for index := range p.plan.Assignments {
-		if filling := &p.plan.Assignments[index]; p.isFilling(c, filling.Member) {
+		if filling := &p.plan.Assignments[index]; p.isFilling(c, filling.Member) && !p.isReleasingUnconfirmed(filling) {
 			if s := p.findPinningStandby(c, filling, isDroppable); s != nil {
 				return s, "its hold would fill the disk of " + filling.Name
 			}
@@ -223,9 +238,30 @@ func (p *Planner) findPinningStandby(c *Cluster, filling *retention.Assignment, 
 	return pinning
 }
 
+// isReleasingUnconfirmed reports whether node, which is short of space, has yet to release a segment that it kept until a member reports.
+func (p *Planner) isReleasingUnconfirmed(node *retention.Assignment) bool {
+	limit := min(node.KeepFrom, node.Windows.GetStart().Position)
+	end := p.keeper.log.FindSegmentStart(limit).Position
+	return end <= limit && slices.ContainsFunc(p.plan.Assignments, func(holder retention.Assignment) bool {
+		return holder.Member != node.Member && holder.Unconfirmed.Intersect(node.Has).GetFirst().Position < end
+	})
+}
+
 // isFilling reports whether a reachable member is about to run out of space.
 func (p *Planner) isFilling(c *Cluster, member ids.MemberID) bool {
-	minFreeBytes := c.Configuration.Policy.SegmentBytes + c.WriteBytesPerSecond*int64(diskPressureLead/time.Second)
+	return p.hasLessSpace(c, member, c.getMinFreeBytes())
+}
+
+// isShortOfSpace is true before isFilling, so that the space of unconfirmed log returns before a hold is dropped.
+func (p *Planner) isShortOfSpace(c *Cluster, member ids.MemberID) bool {
+	return p.hasLessSpace(c, member, 2*c.getMinFreeBytes())
+}
+
+func (c *Cluster) getMinFreeBytes() int64 {
+	return c.Configuration.Policy.SegmentBytes + c.WriteBytesPerSecond*int64(diskPressureLead/time.Second)
+}
+
+func (p *Planner) hasLessSpace(c *Cluster, member ids.MemberID, minFreeBytes int64) bool {
 	if s := c.findStandby(member); s != nil {
 		return s.IsAttached && s.Ack.FreeBytes < minFreeBytes
 	}

@@ -176,6 +176,9 @@ func (k *Keeper) DescribeHolding(r *Replica) *wire.Holding {
 		Ranges: ids.NewRangeSet(k.log.ListIntactRanges(limit)...), Pending: ids.NewRangeSet(k.log.ListSuspected()...).Union(k.log.ListUnstoredReleases()),
 		VerificationEpoch: k.verificationEpoch, Unverified: k.unverified, VerifiedArchive: k.verifiedArchive, Released: k.released,
 	}
+	if r.Configuration != nil {
+		holding.TrimOffset = r.Configuration.TrimOffset
+	}
 	finished := append(slices.Clip(detached), ids.Range{First: state.First, End: holding.Tail})
 	holding.First, holding.Damaged = finished[0].First.Position, ids.NewRangeSet(finished...).Subtract(holding.Ranges)
 	_, _, holding.IsTailDamaged = k.log.GetDamageAfter(holding.Tail.Position)

@@ -75,7 +75,7 @@ func newReplica() *Replica {
 		Epoch: 5, Term: 5, LogKind: topology.LogKindRecords, CommitSet: []topology.Process{{Member: 1}},
 		Policy: topology.Policy{History: topology.HistoryWindow{Bytes: 3000}, SegmentBytes: 10 * segmentRecords},
 	}
-	configuration.Baseline.Windows = []topology.ScopedWindow{{HistoryWindow: configuration.Policy.History, Scope: topology.ScopeTrimmed}}
+	configuration.Baseline.Windows = []topology.BaselineWindow{{ScopedWindow: configuration.ListWindows()[0]}}
 	for index, name := range []string{"n1", "n2", "n3"} {
 		configuration.Members = append(configuration.Members, topology.Member{ID: ids.MemberID(index + 1), Name: name, State: topology.StateActive})
 	}

@@ -79,7 +79,8 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 		source.Damaged = source.Damaged.Subtract(p.plan.Available)
 		isUseful := len(toFetch) > 0 || member != nil && (member.History != nil || len(source.Damaged) > 0 || len(source.Ranges.Intersect(toForward)) > 0)
 		if isUseful && source.Member != recipient.ID {
-			if source.Pending, source.Unusable, source.Unverified = nil, nil, nil; len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
+			source.Pending, source.Unusable, source.Unverified = nil, nil, nil
+			if len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
 				source.Backfill, source.IsImporting = ids.Range{}, false
 			}
 			directory.Sources = append(directory.Sources, source)

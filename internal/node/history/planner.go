@@ -122,24 +122,36 @@ func (p *Planner) HandleAttached(r *Replica, s *Standby, ages []wire.LogAge) {
 	for _, sample := range decodeAges(r.Now, ages) {
 		p.keeper.ages.insert(sample) // Its log is a prefix of the primary's.
 	}
-	if account := p.keeper.ledger.FindAccount(s.Name); account != nil {
-		p.destroyed = p.destroyed.Union(findDestroyedLog(account, s, p.keeper.log.GetState().First))
+	for _, earlier := range p.listEarlierCopies(r.Configuration, s.Name) {
+		p.destroyed = p.destroyed.Union(findDestroyedLog(&earlier, s, p.keeper.log.GetState().First))
 	}
 	if p.members[s.ID].missingFrom = 0; s.State == topology.StateJoining || s.Ack.Received.Position == 0 {
 		p.members[s.ID].missingFrom = r.Saved.Position // It is not at fault for what it lacks at first.
 	}
 }
 
-// findDestroyedLog returns what s had by its earlier account, and neither has nor can have released. primaryFirst starts the primary's log.
-func findDestroyedLog(earlier *wire.Account, s *Standby, primaryFirst ids.Point) ids.RangeSet {
+// listEarlierCopies returns what the member name had by the ledger, and by the baseline, which outlasts any ledger.
+func (p *Planner) listEarlierCopies(configuration *topology.Configuration, name string) (copies []topology.SilentCopy) {
+	if account := p.keeper.ledger.FindAccount(name); account != nil {
+		copies = append(copies, account.DescribeSilentCopy())
+	}
+	if silent := configuration.Baseline.FindSilentCopy(name); silent != nil {
+		copies = append(copies, *silent)
+	}
+	return copies
+}
+
+// findDestroyedLog returns what s had by an earlier report, and neither has nor can have released. primaryFirst starts the primary's log.
+func findDestroyedLog(earlier *topology.SilentCopy, s *Standby, primaryFirst ids.Point) ids.RangeSet {
 	holding := s.Holding
-	lacked := earlier.Has.Subtract(describeReport(holding, s.GetTail(), s.Ack.Received).Has)
-	if isEmpty := holding.First == 0 && len(holding.Ranges) == 0 && s.Ack.Received.Position == 0; !isEmpty && earlier.EmptyEpoch == holding.EmptyEpoch {
+	lacked := earlier.Ranges.Subtract(describeReport(holding, s.GetTail(), s.Ack.Received).Has)
+	isEmpty := holding.First == 0 && len(holding.Ranges) == 0 && s.Ack.Received.Position == 0
+	if !isEmpty && earlier.EmptyEpoch == holding.EmptyEpoch {
 		return lacked.Intersect(ids.NewSuffix(ids.Point{Position: holding.First})) // Log is released from the start only.
 	}
-	// The account may be old. While s had a hold on the nodes, they released only log that it had flushed.
-	if end := earlier.Has.GetEnd(); end.Position == earlier.End && earlier.Member == s.ID && s.State == topology.StateActive && earlier.Archive == "" {
-		lacked = lacked.Union(ids.NewRangeSet(ids.Range{First: end, End: primaryFirst}))
+	// The report may be old. While s had a hold on the nodes, they released only log that it had flushed.
+	if earlier.HasLaterLog && earlier.Member == s.ID && s.State == topology.StateActive {
+		lacked = lacked.Union(ids.NewRangeSet(ids.Range{First: earlier.Ranges.GetEnd(), End: primaryFirst}))
 	}
 	return lacked
 }
@@ -165,13 +177,14 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 		holders = append(holders, *archive)
 	}
 	ledger := &wire.Ledger{Epoch: c.getEpoch(), Saved: c.Saved.Position}
-	observed := p.plan.Observed.Union(p.destroyed)
-	for _, holder := range holders {
+	destroyed := p.destroyed
+	for index, holder := range holders {
+		holders[index].IsShortOfSpace = p.isShortOfSpace(c, holder.Member)
 		if holder.Contact != retention.Unknown || holder.IsUnknown || len(holder.Suspected) > 0 {
 			ledger.Accounts = append(ledger.Accounts, makeAccount(&holder, holders))
 		}
 		if holder.Contact == retention.Confirmed { // Damage is a loss even if it precedes the baseline.
-			observed = observed.Union(holder.Damaged)
+			destroyed = destroyed.Union(holder.Damaged)
 		}
 	}
 	later := c.Saved // The primary also has all later log.
@@ -180,7 +193,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	}
 	holders[0].Has = self.Has.Union(ids.NewSuffix(later))
 	p.plan = retention.Decide(&retention.Input{
-		Configuration: c.Configuration, Holders: holders, Observed: observed,
+		Configuration: c.Configuration, Holders: holders, Observed: p.plan.Observed, Destroyed: destroyed,
 		Locate:     p.keeper.newLocator(&c.Replica, c.Now, c.Saved.Position),
 		LocateLate: p.newLateLocator(c),
 	})
@@ -280,8 +293,10 @@ func (p *Planner) updateMembers(c *Cluster) {
 	}
 	p.members, p.configuration = members, c.Configuration
 	for _, tombstone := range c.Configuration.Tombstones {
-		if account := ledger.FindAccount(tombstone.Member.Name); account != nil && tombstone.Removed > c.Configuration.GetWindowsEpoch() {
-			p.destroyed = p.destroyed.Union(account.Has)
+		for _, earlier := range p.listEarlierCopies(c.Configuration, tombstone.Member.Name) {
+			if tombstone.Removed > c.Configuration.GetWindowsEpoch() {
+				p.destroyed = p.destroyed.Union(earlier.Ranges)
+			}
 		}
 	}
 }
@@ -295,7 +310,10 @@ func mayHaveBeenRemoved(configuration *topology.Configuration, name string) bool
 // end, up to which the primary knows it to be saved, may precede tail.
 func describeReport(holding *wire.Holding, tail, end ids.Point) retention.Holder {
 	holder := retention.Holder{
-		Account: wire.Account{Epoch: holding.Epoch, EmptyEpoch: holding.EmptyEpoch, Has: holding.Ranges, Pending: holding.Pending, Damaged: holding.Damaged, End: max(end.Position, tail.Position)},
+		Account: wire.Account{
+			Epoch: holding.Epoch, TrimOffset: holding.TrimOffset, EmptyEpoch: holding.EmptyEpoch,
+			Has: holding.Ranges, Pending: holding.Pending, Damaged: holding.Damaged, End: max(end.Position, tail.Position),
+		},
 		Contact: retention.Silent, Unusable: holding.Unusable,
 	}
 	if !holding.IsTailDamaged {
@@ -387,7 +405,9 @@ func (p *Planner) FillStatus(c *Cluster, status *wire.PrimaryStatus) {
 		if ledger := p.keeper.ledger; pinnedBytes > 0 && ledger != nil { // The windows have moved since the plan.
 			pinnedBytes += measureDistance(ledger.Saved, c.Saved.Position)
 		}
-		shown.HeldBytes = max(measureDistance(p.findHoldStart(s), c.Saved.Position), pinnedBytes, p.measureArchivedHold(assignment, c.Saved))
+		shown.UnconfirmedBytes, shown.ReportEpoch = p.measureUnconfirmedBytes(assignment), assignment.Epoch
+		heldBytes := measureDistance(p.findHoldStart(s), c.Saved.Position)
+		shown.HeldBytes = max(heldBytes, pinnedBytes, p.measureArchivedHold(assignment, c.Saved), shown.UnconfirmedBytes)
 	}
 	for _, current := range p.handovers {
 		if current.verificationEpoch != 0 {

@@ -64,7 +64,8 @@ func (t *testTerm) attach(index int, log *fakeLog, emptyEpoch ids.Epoch) {
 // lengthenWindow sets until_trim, with a baseline from while n3 was silent.
 func lengthenWindow(c *topology.Configuration) {
 	c.Policy.History = topology.HistoryWindow{UntilTrim: true}
-	c.Baseline = topology.Baseline{Windows: []topology.ScopedWindow{{HistoryWindow: c.Policy.History, Scope: topology.ScopeTrimmed}}, Absent: makeRanges(0, 700)}
+	window := topology.ScopedWindow{HistoryWindow: c.Policy.History, Scope: topology.ScopeTrimmed}
+	c.Baseline = topology.Baseline{Windows: []topology.BaselineWindow{{ScopedWindow: window}}, Absent: makeRanges(0, 700)}
 }
 
 func TestReturningHolderHasLostOnlyWhatItCannotHaveReleased(t *testing.T) {
@@ -180,7 +181,8 @@ func TestOfferedLogIsPendingUntilTheReportReflectsTheOrder(t *testing.T) {
 func TestArchivedHoldOfAnEarlierReleaseStaysInTheArchive(t *testing.T) {
 	term := startTerm(func(c *topology.Configuration) {
 		c.Policy.MaxHoldBytes, c.Policy.Archive.URL, c.Policy.Archive.Age, c.Archive.ID = 1000, "file:///archive", time.Second, "archive-1"
-		c.Baseline.Windows = append(c.Baseline.Windows, topology.ScopedWindow{HistoryWindow: c.Policy.Archive.GetWindow(), Scope: topology.ScopeArchive})
+		window := topology.ScopedWindow{HistoryWindow: c.Policy.Archive.GetWindow(), Scope: topology.ScopeArchive}
+		c.Baseline.Windows = append(c.Baseline.Windows, topology.BaselineWindow{ScopedWindow: window})
 		if err := json.Unmarshal([]byte(`{"archive_hold": 4000}`), &c.Members[2]); err != nil {
 			t.Fatal(err)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -147,7 +148,7 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 			return assessAdoption(status, current.Archive.Generation)
 		}
 	case topology.KindTrim:
-		return assessAdoption(status, committed.Epoch)
+		return assessTrim(status, committed.Epoch)
 	}
 	if syncCount := len(status.Configuration.CommitSet) - 1; syncCount != status.Configuration.Policy.SyncStandbys {
 		return newPending("the primary to go from %d to %d synchronous standbys", syncCount, status.Configuration.Policy.SyncStandbys)
@@ -164,6 +165,22 @@ func assessAdoption(status *Status, epoch ids.Epoch) Progress {
 	}
 	progress.OnlyPropagating = true
 	return progress
+}
+
+// assessTrim waits for the members whose windows outlast the trim. Until one has reported, the others keep the trimmed log for it.
+func assessTrim(status *Status, epoch ids.Epoch) Progress {
+	adoption := assessAdoption(status, epoch)
+	var names []string
+	for _, member := range status.Configuration.Members {
+		if view := status.findStandbyView(member.ID); view != nil && view.UnconfirmedBytes > 0 && view.ReportEpoch < epoch {
+			names = append(names, member.Name)
+		}
+	}
+	if !adoption.Done || len(names) == 0 {
+		return adoption
+	}
+	return newPending("a report from %s, whose own history window covers trimmed records; "+
+		"the other nodes keep those on disk until then, unless they are short of space", strings.Join(names, ", "))
 }
 
 func assessWrites(status *Status) Progress {

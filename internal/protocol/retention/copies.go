@@ -30,7 +30,7 @@ func (p *Plan) DescribeCopy(a *Assignment, epoch ids.Epoch) topology.Copy {
 		if other := &p.Assignments[index]; other != a && a.Member == topology.ArchiveHolder {
 			described.Held = described.Held.Union(other.Missing)
 		} else if other != a {
-			described.Held = described.Held.Union(other.Held)
+			described.Held = described.Held.Union(other.Held).Union(other.Unconfirmed)
 		}
 	}
 	described.Held = described.Held.Intersect(described.Ranges)

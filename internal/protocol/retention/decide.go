@@ -36,6 +36,8 @@ type Holder struct {
 	IsOverLimit bool
 	// IsReconnecting is true for a member that has yet to catch up after a switchover. Its hold is not left to the archive.
 	IsReconnecting bool
+	// IsShortOfSpace is true for a member whose disk is about to fill. It keeps no Unconfirmed log.
+	IsShortOfSpace bool
 	// Unusable is the part of Damaged that it cannot repair, although a holder has it.
 	Unusable ids.RangeSet
 	// Holes is the log before End that the archive has neither stored nor expired. It is held like later log.
@@ -64,8 +66,10 @@ type Input struct {
 	Locate, LocateLate Locator
 	// Holders has every member, and the archive if there is one. The primary's log has no end.
 	Holders []Holder
-	// Observed is that of the previous Plan of this term, and any other log that is known to have existed since the windows were set.
-	Observed ids.RangeSet
+	// Observed is that of the previous Plan of this term.
+	Observed []Observation
+	// Destroyed is the log that a holder has lost or damaged, rather than released. Every window that covers it is owed it.
+	Destroyed ids.RangeSet
 }
 
 // Assignment is the result for one holder.
@@ -76,6 +80,9 @@ type Assignment struct {
 	Missing ids.RangeSet
 	// Held is the part of Missing that the nodes keep for it.
 	Held ids.RangeSet
+	// Unconfirmed is the log of its own window that it has by a report from before a trim or a shorter window.
+	// It may have lost its disk before that change, so the nodes keep this too while they have the space.
+	Unconfirmed ids.RangeSet
 	// IsInArchive is true if the start of its hold was left to the archive.
 	IsInArchive bool
 	// UsesArchive is true if any part of it was.
@@ -97,11 +104,12 @@ type Plan struct {
 	// SharedFrom starts the holds that every node fetches, so that any new primary can supply every member.
 	SharedFrom ids.Position
 	// Owed is the log that has existed while a window covered it, less the recorded losses.
-	// Observed is the part that this term has seen, and the rest is owed by the baseline.
-	Owed, Observed ids.RangeSet
-	// IsBaselineCurrent is true if the configuration says of all Owed that it is owed. If IsBaselineDue, the primary should propose Absent.
+	Owed ids.RangeSet
+	// Observed holds, for each window, the part that this term has seen. The rest is owed by the baseline.
+	Observed []Observation
+	// IsBaselineCurrent is true if the configuration says what each window is owed. If IsBaselineDue, the primary should propose Baseline.
 	IsBaselineCurrent, IsBaselineDue bool
-	Absent                           ids.RangeSet
+	Baseline                         topology.Baseline
 	// Unavailable is the log of a window that only a silent holder can have, and Lost what none is known to have.
 	// Both have what a member that needs a resync may have got since its account.
 	Unavailable, Lost ids.RangeSet
@@ -142,6 +150,8 @@ type decision struct {
 	archive *Assignment
 	// existing is the log that is owed, or that any holder is known to have had.
 	existing ids.RangeSet
+	// unrecorded is the log of which the baseline does not say that every window is owed it.
+	unrecorded ids.RangeSet
 }
 
 // locate raises the position of a trim that precedes the primary's log to that of another holder's.
@@ -195,16 +205,6 @@ func (d *decision) findWindows() {
 	}
 }
 
-// listBaselineWindows returns the windows that are owed all but the baseline's absent log.
-func (d *decision) listBaselineWindows() (windows Claim) {
-	for _, window := range d.Configuration.Baseline.Windows {
-		if offset := d.Configuration.GetStartOffset(window.Scope); window.Scope != topology.ScopeArchive || d.hasStartedArchive() {
-			windows = append(windows, d.raiseToTrim(d.LocateLate(window.HistoryWindow, offset), offset))
-		}
-	}
-	return windows
-}
-
 // hasStartedArchive is false until it is known where the archive starts.
 func (d *decision) hasStartedArchive() bool {
 	return d.archive != nil && d.Configuration.Archive.ID != ""
@@ -235,19 +235,17 @@ func (d *decision) findOwed() {
 	if d.hasStartedArchive() {
 		windows = slices.Concat(windows, d.archive.Windows)
 	}
-	baseline, recorded := &d.Configuration.Baseline, d.Configuration.GetLostRanges()
+	recorded := d.Configuration.GetLostRanges()
 	if d.archive != nil {
 		recorded = recorded.Union(d.archive.ExpiredInheritance)
 	}
-	// Each selection follows its subtraction, since a window's start is no bound for the records of a range that it begins.
 	lacked := everything.Subtract(d.Available).Subtract(recorded)
-	selectObserved := func(set ids.RangeSet) ids.RangeSet { return windows.Select(set.Intersect(d.Input.Observed)) }
-	selectInherited := func(set ids.RangeSet) ids.RangeSet {
-		return windows.Select(d.listBaselineWindows().Select(set.Subtract(baseline.Absent)))
+	accounts := d.listWindowAccounts(confirmed, lacked)
+	var absent ids.RangeSet
+	for _, account := range accounts {
+		d.Owed, absent = d.Owed.Union(account.owed), absent.Union(account.lacked)
+		d.Plan.Observed = append(d.Plan.Observed, Observation{account.window, account.observed})
 	}
-	absent := selectObserved(lacked).Union(selectInherited(lacked))
-	d.Plan.Observed = selectObserved(d.Available).Union(windows.Select(confirmed)).Union(selectObserved(lacked))
-	d.Owed = d.Plan.Observed.Union(selectInherited(d.Available)).Union(absent)
 	if isExhaustive {
 		d.Lost = windows.Select(absent.Subtract(silent)).Union(d.selectEarlyUnreadable(lacked.Subtract(silent))).SelectRecords()
 	}
@@ -259,12 +257,7 @@ func (d *decision) findOwed() {
 	}
 	d.Unavailable = d.Windows.Select(absent.Subtract(d.Lost).Union(possible).Subtract(d.Available)).SelectRecords()
 	d.existing = d.Available.Union(silent).Union(absent)
-
-	d.IsBaselineCurrent = d.Configuration.HasCompleteBaseline() && len(d.Owed.Intersect(baseline.Absent)) == 0
-	// A report that is about to add to the owed log would cost another epoch.
-	if d.IsBaselineDue = !d.IsBaselineCurrent && len(windows.Select(d.Available.Subtract(d.Owed))) == 0; d.IsBaselineDue {
-		d.Absent = everything.Subtract(d.Owed).Subtract(confirmed)
-	}
+	d.reviewBaseline(accounts, confirmed, absent.Subtract(possible))
 }
 
 // selectEarlyUnreadable returns the part of set that archive_age covers before the start of the archive's windows, and whose object is unreadable.
@@ -322,7 +315,7 @@ func (d *decision) findMissing() {
 			start := d.locate(topology.HistoryWindow{UntilTrim: true}, d.Configuration.Archive.StartOffset)
 			hold, holes = hold.SelectFrom(start), lacked.Intersect(a.Holes).SelectFrom(start).Union(d.selectEarlyUnreadable(lacked))
 		}
-		if member != nil && a.Epoch < member.WindowsEpoch {
+		if member != nil && a.Epoch < member.LengthenedEpoch {
 			lacked = d.existing // It may have released more since, by shorter windows.
 		}
 		if a.Missing = a.Windows.Select(lacked); a == d.archive {
@@ -331,14 +324,14 @@ func (d *decision) findMissing() {
 		if a.Missing = a.Missing.Union(hold); isAbandoned(member) {
 			continue
 		}
-		a.Held = a.Missing
+		a.Held, a.Unconfirmed = a.Missing, d.findUnconfirmed(a, member)
 		if archive := d.archive; archive != nil && a != archive && a.Archive != "" && a.Archive == archive.Archive {
 			archived := archive.Has
 			if a.Contact >= Reachable && !a.IsOverLimit {
 				archived = archived.Subtract(hold)
 			}
 			if archive.Contact >= Reachable && archive.Epoch >= member.WindowsEpoch && !a.IsReconnecting { // Otherwise it may be expiring that log.
-				a.Held = a.Held.Subtract(archived)
+				a.Held, a.Unconfirmed = a.Held.Subtract(archived), a.Unconfirmed.Subtract(archived)
 			}
 			// An outage of the archive stops the release of that hold, but makes no node copy it.
 			_, a.IsInArchive = archived.Find(hold.GetFirst().Position)
@@ -353,16 +346,29 @@ func (d *decision) findMissing() {
 	}
 }
 
+// findUnconfirmed returns Assignment.Unconfirmed. member is nil for the archive.
+func (d *decision) findUnconfirmed(a *Assignment, member *topology.Member) ids.RangeSet {
+	if member == nil || member.History == nil {
+		return nil // Every node keeps the policy's window.
+	}
+	unconfirmed := d.existing.Subtract(a.Missing).Subtract(a.Unusable).SelectFrom(a.Windows[1])
+	switch {
+	case a.Epoch < member.WindowsEpoch:
+		return unconfirmed
+	case a.TrimOffset < d.Configuration.TrimOffset && member.GetScope() == topology.ScopeOwn:
+		// The trims that it has reported take effect, so frequent ones do not stop the release.
+		return unconfirmed.SelectFrom(d.locate(topology.HistoryWindow{UntilTrim: true}, a.TrimOffset))
+	default:
+		return nil
+	}
+}
+
 // findKept gives each node its own limit. Log is released from the start only, so
 // one limit for all would let the backfill of a long window stop every short one.
 func (d *decision) findKept() {
-	var held, unfetchable ids.RangeSet
+	var held, unconfirmed, unfetchable ids.RangeSet
 	if d.archive != nil { // No node can copy a cold or lost object, so it must not pin the archived log after it.
 		unfetchable = everything.Subtract(ids.NewSuffix(ids.Point{Position: d.archive.End, Offset: d.archive.Has.GetEnd().Offset})).Subtract(d.Available)
-	}
-	unrecorded := everything
-	if d.Configuration.HasCompleteBaseline() {
-		unrecorded = d.Configuration.Baseline.Absent
 	}
 	claimedFrom, holdsFrom := d.Windows.GetStart().Position, ids.UnboundedPoint.Position
 	for index := range d.Assignments {
@@ -374,8 +380,9 @@ func (d *decision) findKept() {
 			}
 			holdsFrom = min(holdsFrom, a.holdFrom)
 		}
-		if held = held.Union(a.Held); isAbandoned(d.Configuration.FindMember(a.Member)) {
-			held = held.Union(a.Windows.Select(a.Missing).Intersect(unrecorded)) // The window's loss would otherwise not be recorded.
+		held, unconfirmed = held.Union(a.Held), unconfirmed.Union(a.Unconfirmed)
+		if isAbandoned(d.Configuration.FindMember(a.Member)) {
+			held = held.Union(a.Windows.Select(a.Missing).Intersect(d.unrecorded)) // The window's loss would otherwise not be recorded.
 		} else if a != d.archive && !a.HasNoHold {
 			claimedFrom = min(claimedFrom, a.End)
 		}
@@ -384,9 +391,13 @@ func (d *decision) findKept() {
 		a := &d.Assignments[index]
 		if a == d.archive {
 			a.KeepFrom = min(claimedFrom, d.Locate(d.Configuration.Policy.Archive.GetWindow(), 0).Position)
-		} else {
-			a.KeepFrom = min(holdsFrom, a.End, held.Intersect(d.listExpectedLog(a)).GetFirst().Position)
+			continue
 		}
+		kept := held
+		if !a.IsShortOfSpace {
+			kept = kept.Union(unconfirmed)
+		}
+		a.KeepFrom = min(holdsFrom, a.End, kept.Intersect(d.listExpectedLog(a)).GetFirst().Position)
 	}
 }
 

@@ -43,13 +43,11 @@ func drawInput() *Input {
 	configuration := &topology.Configuration{Policy: topology.Policy{History: drawWindow()}, TrimOffset: rand.N[ids.Offset](logEnd / 2)}
 	configuration.Losses = []topology.Loss{{Ranges: drawRanges()}}
 	configuration.Baseline.Absent = drawRanges()
-	if rand.N(2) == 0 {
-		configuration.Baseline.Windows = []topology.ScopedWindow{{HistoryWindow: configuration.Policy.History, Scope: topology.ScopeTrimmed}}
-	}
-	input := &Input{Configuration: configuration, Locate: locateWindow, LocateLate: locateWindow, Observed: drawRanges()}
+	input := &Input{Configuration: configuration, Locate: locateWindow, LocateLate: locateWindow, Destroyed: drawRanges()}
 	states := []topology.State{topology.StateActive, topology.StateActive, topology.StateJoining, topology.StateNeedsResync}
 	for id := range ids.MemberID(2 + rand.N(4)) {
 		holder := Holder{Account: wire.Account{Member: id}, Contact: rand.N(Confirmed + 1), HasNoHold: id > 1 && rand.N(5) == 0, IsOverLimit: rand.N(3) == 0}
+		holder.Name, holder.TrimOffset, holder.IsShortOfSpace = fmt.Sprint(id), rand.N[ids.Offset](logEnd/2), rand.N(3) == 0
 		if holder.Contact != Unknown {
 			holder.Has = drawRanges()
 			holder.End = holder.Has.GetEnd().Position
@@ -66,7 +64,7 @@ func drawInput() *Input {
 			holder.Holes = drawRanges()
 		}
 		member := topology.Member{ID: id, State: states[rand.N(len(states))], WindowsEpoch: rand.N[ids.Epoch](3)}
-		holder.Epoch = rand.N[ids.Epoch](4)
+		holder.Epoch, member.LengthenedEpoch = rand.N[ids.Epoch](4), rand.N(member.WindowsEpoch+1)
 		if rand.N(3) == 0 {
 			member.History = new(drawWindow())
 		}
@@ -78,7 +76,17 @@ func drawInput() *Input {
 		} else if configuration.Archive = (topology.Archive{ID: "archive", StartOffset: rand.N[ids.Offset](logEnd)}); rand.N(2) == 0 {
 			continue
 		}
+		if id == topology.ArchiveHolder {
+			configuration.Policy.Archive.URL = "file:///archive"
+		}
 		input.Holders = append(input.Holders, holder)
+	}
+	for _, window := range configuration.ListWindows() {
+		if rand.N(3) > 0 {
+			listed := topology.BaselineWindow{ScopedWindow: window, Absent: drawRanges()}
+			configuration.Baseline.Windows = append(configuration.Baseline.Windows, listed)
+		}
+		input.Observed = append(input.Observed, Observation{window, drawRanges()})
 	}
 	return input
 }
@@ -118,10 +126,34 @@ func (o oracle) isStored(minContact, maxContact Contact) bool {
 	})
 }
 
+func (o oracle) isCoveredBy(window topology.ScopedWindow) bool {
+	return o.position >= locateWindow(window.HistoryWindow, o.Configuration.GetStartOffset(window.Scope)).Position
+}
+
+// isListedIn reports whether baseline says that window is owed the position, if it covers that.
+func (o oracle) isListedIn(baseline topology.Baseline, window topology.ScopedWindow) bool {
+	return !o.isIn(baseline.Absent) && slices.ContainsFunc(baseline.Windows, func(listed topology.BaselineWindow) bool {
+		return listed.ScopedWindow == window && !o.isIn(listed.Absent)
+	})
+}
+
+func (o oracle) wasObservedFor(window topology.ScopedWindow) bool {
+	return o.isIn(o.Destroyed) || slices.ContainsFunc(o.Observed, func(earlier Observation) bool {
+		return earlier.Window.Includes(window) && o.isIn(earlier.Ranges)
+	})
+}
+
+func (o oracle) wasOwedTo(window topology.ScopedWindow) bool {
+	return o.isCoveredBy(window) && (o.isListedIn(o.Configuration.Baseline, window) || o.wasObservedFor(window))
+}
+
 func (o oracle) wasOwed() bool {
-	c := o.Configuration
-	isInBaseline := len(c.Baseline.Windows) > 0 && o.position >= locateWindow(c.Policy.History, c.TrimOffset).Position && !o.isIn(c.Baseline.Absent)
-	return o.hasHolder(o.isInWindow) && (isInBaseline || o.isIn(o.Observed))
+	return slices.ContainsFunc(o.Configuration.ListWindows(), o.wasOwedTo)
+}
+
+func (o oracle) isOwedTo(window topology.ScopedWindow) bool {
+	return o.isCoveredBy(window) && o.isStored(Confirmed, Confirmed) ||
+		o.wasOwedTo(window) && (o.isStored(Reachable, Confirmed) || !o.isIn(o.Configuration.GetLostRanges()))
 }
 
 func (o oracle) isAbsent() bool {
@@ -155,36 +187,69 @@ func (o oracle) isRepairable() bool {
 
 func (o oracle) isMissing(h Holder) bool {
 	member := o.Configuration.FindMember(h.Member)
-	isOutdated := member != nil && h.Epoch < member.WindowsEpoch
+	isOutdated := member != nil && h.Epoch < member.LengthenedEpoch
 	return ((o.isInWindow(h) || o.isInHold(h)) && !o.isIn(h.Has) && !o.isIn(h.Unusable) || o.isInWindow(h) && isOutdated) &&
 		(o.isStored(Silent, Confirmed) || o.isAbsent() || member == nil && o.isRepairable())
 }
 
-func (o oracle) isHeld(h Holder) bool {
-	isArchived := o.hasHolder(func(a Holder) bool {
+func (o oracle) isArchivedFor(h Holder) bool {
+	return h.Archive != "" && o.hasHolder(func(a Holder) bool {
 		return a.Member == topology.ArchiveHolder && a.Contact >= Reachable && o.isIn(a.Has) &&
 			h.Member != topology.ArchiveHolder && a.Epoch >= o.Configuration.FindMember(h.Member).WindowsEpoch
 	})
+}
+
+func (o oracle) isUnconfirmed(h Holder) bool {
+	c := o.Configuration
+	member := c.FindMember(h.Member)
+	if member == nil || member.History == nil || isAbandoned(member) || o.isMissing(h) || o.isIn(h.Unusable) || o.isArchivedFor(h) {
+		return false
+	}
+	isTrimUnreported := h.TrimOffset < c.TrimOffset && !member.History.UntilTrim && o.position >= ids.Position(h.TrimOffset)
+	return o.isIn(h.Has) && (o.isStored(Silent, Confirmed) || o.isAbsent()) && (h.Epoch < member.WindowsEpoch || isTrimUnreported) &&
+		o.position >= locateWindow(*member.History, c.GetTrimOffset(member)).Position
+}
+
+func (o oracle) isHeld(h Holder) bool {
 	isShipped := o.isInHold(h) && !o.isIn(h.Has) && !o.isIn(h.Unusable) && h.Contact >= Reachable && !h.IsOverLimit
-	return o.isMissing(h) && !isAbandoned(o.Configuration.FindMember(h.Member)) && (!isArchived || h.Archive == "" || isShipped)
+	return o.isMissing(h) && !isAbandoned(o.Configuration.FindMember(h.Member)) && (!o.isArchivedFor(h) || isShipped)
+}
+
+// compareWindows adds each window's actual and expected values to results.
+func (o oracle) compareWindows(plan *Plan, results map[string][2]bool) (isUnrecorded bool) {
+	isUnrecorded = !o.Configuration.HasCompleteBaseline() || o.isIn(o.Configuration.Baseline.Absent)
+	for index, window := range o.Configuration.ListWindows() {
+		isObserved := o.isOwedTo(window) && (o.wasObservedFor(window) || o.isStored(Confirmed, Confirmed))
+		results[fmt.Sprint("observed for window ", index)] = [2]bool{o.isIn(plan.Observed[index].Ranges), isObserved}
+		isUnrecorded = isUnrecorded || o.isCoveredBy(window) && !o.isListedIn(o.Configuration.Baseline, window)
+		if !plan.IsBaselineDue || !o.isCoveredBy(window) {
+			continue
+		}
+		// Log that no holder can have is owed to every window or to none, so only one direction is required of it.
+		if isListed := o.isListedIn(plan.Baseline, window); o.isOwedTo(window) || o.isStored(Silent, Confirmed) || !o.wasOwed() {
+			results[fmt.Sprint("listed for window ", index)] = [2]bool{isListed, o.isOwedTo(window)}
+		}
+	}
+	if plan.IsBaselineDue && o.isStored(Confirmed, Confirmed) {
+		results["absent"] = [2]bool{o.isIn(plan.Baseline.Absent), false}
+	}
+	return isUnrecorded
 }
 
 func (o oracle) findMismatch(plan *Plan) string {
 	results := map[string][2]bool{
 		"lost":        {o.isIn(plan.Lost), o.isLost()},
 		"unavailable": {o.isIn(plan.Unavailable), o.isUnavailable()},
-		"owed":        {o.isIn(plan.Owed), o.isAbsent() || o.hasHolder(o.isInWindow) && o.isStored(Confirmed, Confirmed) || o.wasOwed() && o.isStored(Reachable, Confirmed)},
+		"owed":        {o.isIn(plan.Owed), slices.ContainsFunc(o.Configuration.ListWindows(), o.isOwedTo)},
 	}
-	results["observed"] = [2]bool{o.isIn(plan.Observed), o.isIn(plan.Owed) && (o.isIn(o.Observed) || o.isStored(Confirmed, Confirmed))}
-	if plan.IsBaselineDue {
-		results["absent"] = [2]bool{o.isIn(plan.Absent), !o.isIn(plan.Owed) && !o.isStored(Confirmed, Confirmed)}
-	}
-	isUnrecorded := !o.Configuration.HasCompleteBaseline() || o.isIn(o.Configuration.Baseline.Absent)
+	isUnrecorded := o.compareWindows(plan, results)
 	for index, h := range o.Holders {
 		a := &plan.Assignments[index]
 		results[fmt.Sprint("missing from ", h.Member)] = [2]bool{o.isIn(a.Missing), o.isMissing(h)}
 		results[fmt.Sprint("held for ", h.Member)] = [2]bool{o.isIn(a.Held), o.isHeld(h)}
-		isNeeded := o.hasHolder(o.isHeld) || isUnrecorded && o.hasHolder(func(other Holder) bool {
+		results[fmt.Sprint("unconfirmed by ", h.Member)] = [2]bool{o.isIn(a.Unconfirmed), o.isUnconfirmed(h)}
+		isAwaitingReport := !h.IsShortOfSpace && o.hasHolder(o.isUnconfirmed)
+		isNeeded := o.hasHolder(o.isHeld) || isAwaitingReport || isUnrecorded && o.hasHolder(func(other Holder) bool {
 			return isAbandoned(o.Configuration.FindMember(other.Member)) && o.isInWindow(other) && o.isMissing(other)
 		})
 		if h.Member == topology.ArchiveHolder {
@@ -196,7 +261,7 @@ func (o oracle) findMismatch(plan *Plan) string {
 		}
 		// Nothing is pinned without a reason.
 		if h.Member != topology.ArchiveHolder && o.position == a.KeepFrom && o.position != h.End {
-			results[fmt.Sprint("pinned on ", h.Member)] = [2]bool{true, o.hasHolder(o.isMissing)}
+			results[fmt.Sprint("pinned on ", h.Member)] = [2]bool{true, o.hasHolder(o.isMissing) || isAwaitingReport}
 		}
 	}
 	for name, result := range results {

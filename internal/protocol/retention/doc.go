@@ -12,9 +12,11 @@
 //  3. The archive expires only what nobody claims.
 //  4. Unknown is not empty. A silent holder is no copy, and still misses what it last missed and
 //     everything since. One that has never reported may have anything, and misses everything.
-//     One that has not reported since its windows changed misses all that they cover.
-//  5. Log that existed while a window covered it is owed. If no holder has it, it is lost. The
-//     configuration's baseline says which that is, and none is given up before it does.
+//  5. A change of a window applies to a member once it has reported in that epoch. Until then it
+//     misses all that a longer window covers. After a trim or a shorter window, the nodes keep
+//     what its own window covers, unless they are short of space.
+//  6. Log that existed while a window covered it is owed to that window. If no holder has it, it is
+//     lost. The configuration's baseline says which that is, and none is given up before it does.
 //
 // The primary runs Decide, and sends each member its part. It also sends a wire.Ledger to the wait
 // set, from which the next primary comes. See journal/retention.md.

@@ -30,15 +30,32 @@ func TestOnlyALongerWindowNeedsANewBaseline(t *testing.T) {
 		{"new archive", []Change{setPolicy("archive_url", "s3://bucket")}, false, true},
 	} {
 		current := newHistoryConfiguration(t)
-		current.Baseline.Windows = current.listWindows()
+		require.NoError(t, setBaseline(current, Change{}))
 		for _, change := range test.changes {
 			var err error
 			current, err = Apply(current, change)
 			require.NoError(t, err)
 		}
-		if current.HasCompleteBaseline() != test.isComplete || slices.Contains(current.Baseline.Windows, policyWindow) != test.keepsPolicyWindow {
+		isPolicyWindow := func(window BaselineWindow) bool { return window.ScopedWindow == policyWindow }
+		keepsPolicyWindow := slices.ContainsFunc(current.Baseline.Windows, isPolicyWindow)
+		if current.HasCompleteBaseline() != test.isComplete || keepsPolicyWindow != test.keepsPolicyWindow {
 			t.Errorf("%s: the baseline has the windows %v", test.name, current.Baseline.Windows)
 		}
+	}
+}
+
+func TestShorterWindowInheritsTheAbsentLogOfThoseThatIncludeIt(t *testing.T) {
+	current := newHistoryConfiguration(t)
+	current.Members[3].History, current.Members[4].History = nil, &HistoryWindow{Bytes: 2 * units.GiB}
+	windows := current.ListWindows()
+	current.Baseline.Windows = []BaselineWindow{{windows[0], makeRanges(100, 300)}, {windows[1], makeRanges(200, 400)}}
+	next, err := Apply(current, Change{Kind: KindSetPolicy, Key: "history_bytes", Value: "1MiB"})
+	require.NoError(t, err)
+	if policy := next.Baseline.Windows[0]; policy.Bytes != units.MiB || !slices.Equal(policy.Absent, makeRanges(200, 300)) {
+		t.Errorf("the policy's window is %+v, expected 1 MiB without offsets 200 to 299", policy)
+	}
+	if member := next.Members[4]; member.WindowsEpoch != next.Epoch || member.LengthenedEpoch == next.Epoch {
+		t.Errorf("in epoch %d, the member is %+v, expected windows that have changed and not grown", next.Epoch, member)
 	}
 }
 

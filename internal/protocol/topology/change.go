@@ -75,7 +75,7 @@ const (
 	KindRecordLoss Kind = "record_loss"
 	// KindRecordRestoration records that a holder has Restored again, after its loss.
 	KindRecordRestoration Kind = "record_restoration"
-	// KindSetBaseline makes every window owed all log that it covers, other than Absent.
+	// KindSetBaseline makes every window owed all log that it covers, other than Absent and the absent log of Windows.
 	KindSetBaseline Kind = "set_baseline"
 	// KindSwitchover starts a new term under Successor.
 	KindSwitchover Kind = "switchover"
@@ -150,9 +150,13 @@ type Change struct {
 	Retained   []ids.MemberID `json:"retained,omitempty"`
 	Until      time.Time      `json:"until,omitzero"`
 	Revocation Revocation     `json:"revocation,omitzero"`
-	Proposer   Process        `json:"proposer,omitzero"`
-	CommitSet  []Process      `json:"commit_set,omitempty"`
-	Successor  Process        `json:"successor,omitzero"`
+
+	// Windows and SilentCopies are those of the Baseline.
+	Windows      []BaselineWindow `json:"windows,omitempty"`
+	SilentCopies []SilentCopy     `json:"silent_copies,omitempty"`
+	Proposer     Process          `json:"proposer,omitzero"`
+	CommitSet    []Process        `json:"commit_set,omitempty"`
+	Successor    Process          `json:"successor,omitzero"`
 	// Database is nil to detach the database.
 	Database *Database `json:"database,omitempty"`
 	// LogKind, in a trim, is the kind of log for which Offset was computed.

@@ -114,8 +114,10 @@ type Member struct {
 	MayLoseHistory bool `json:"may_lose_history,omitempty"`
 	// History, if set, makes this member keep log for longer than the policy.
 	History *HistoryWindow `json:"history,omitempty"`
-	// WindowsEpoch added the member or last changed its windows. By an earlier report, it may have released log that they cover.
+	// WindowsEpoch added the member or last changed its windows.
 	WindowsEpoch ids.Epoch `json:"windows_epoch,omitempty"`
+	// LengthenedEpoch added it or last made them cover more. By an earlier report, it may have released log that they cover.
+	LengthenedEpoch ids.Epoch `json:"lengthened_epoch,omitempty"`
 	// ShortenedEpoch last gave it a window of its own that does not include the previous one.
 	ShortenedEpoch ids.Epoch `json:"shortened_epoch,omitempty"`
 	// ShortenedEnd was the end of its log then, or is zero if that is unknown. The previous window covered no later log.

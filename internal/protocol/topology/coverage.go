@@ -52,7 +52,7 @@ func (w HistoryWindow) Includes(other HistoryWindow) bool {
 // GetTrimOffset returns the offset before which member discards log whatever its
 // windows say. A window of its own, in bytes or age, outlasts an ordinary trim.
 func (c *Configuration) GetTrimOffset(member *Member) ids.Offset {
-	return c.GetStartOffset(member.getScope())
+	return c.GetStartOffset(member.GetScope())
 }
 
 // keepsWindow reports whether a member whose own window is own covers window.
@@ -71,12 +71,16 @@ func (c *Configuration) GetWindowsEpoch() ids.Epoch {
 	return slices.MaxFunc(c.Members, func(left, right Member) int { return cmp.Compare(left.WindowsEpoch, right.WindowsEpoch) }).WindowsEpoch
 }
 
-// markChangedWindows sets WindowsEpoch in c, which follows previous.
+// markChangedWindows sets WindowsEpoch and LengthenedEpoch in c, which follows previous.
 func (c *Configuration) markChangedWindows(previous *Configuration) {
 	for index := range c.Members {
 		member := &c.Members[index]
-		if before := previous.FindMember(member.ID); before == nil || before.History != member.History || previous.Policy.History != c.Policy.History {
+		before := previous.FindMember(member.ID)
+		if before == nil || before.History != member.History || previous.Policy.History != c.Policy.History {
 			member.WindowsEpoch = c.Epoch
+		}
+		if before == nil || !includesWindows(previous.listMemberWindows(before), c.listMemberWindows(member)...) {
+			member.LengthenedEpoch = c.Epoch
 		}
 	}
 }
@@ -113,6 +117,21 @@ type assessment struct {
 	// hasSuccessor is true if another holder claims all of the subject's own window. A shorter
 	// window is no substitute, since it is about to release that log.
 	hasSuccessor bool
+	// hiddenEnd is the trim offset if the subject's own window outlasts it, and otherwise 0.
+	hiddenEnd ids.Offset
+}
+
+// subtractPolicyLog returns set without kept, the log that the policy's window keeps. That is whole segments, of which a
+// node hides the trimmed records. Their positions are unknown, so one byte stands for those that the subject still serves.
+func (a *assessment) subtractPolicyLog(set, kept ids.RangeSet) ids.RangeSet {
+	remaining := set.Subtract(kept)
+	for _, r := range set {
+		if _, isKept := kept.Find(r.First.Position); isKept && r.First.Offset < a.hiddenEnd {
+			end := ids.Point{Position: r.First.Position + 1, Offset: min(r.End.Offset, a.hiddenEnd)}
+			remaining = remaining.Union(ids.RangeSet{{First: r.First, End: end}})
+		}
+	}
+	return remaining
 }
 
 func raisePoint(point *ids.Point, bound ids.Point) {
@@ -162,7 +181,7 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 		})
 	}
 	if subject == ArchiveHolder {
-		a.hasSuccessor = hasSuccessor(new(c.Policy.Archive.GetWindow()))
+		a.hasSuccessor, a.hiddenEnd = hasSuccessor(new(c.Policy.Archive.GetWindow())), c.TrimOffset
 		if a.ownStart = (ids.Point{Offset: c.ForcedTrimOffset}); a.subject.Epoch == c.Epoch {
 			raisePoint(&a.ownStart, a.subject.OwnStart)
 		}
@@ -173,6 +192,9 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 			a.ownStart = a.subject.OwnStart
 		}
 		a.hasSuccessor = hasSuccessor(window)
+		if member.GetScope() == ScopeOwn && c.TrimOffset > c.ForcedTrimOffset {
+			a.hiddenEnd = c.TrimOffset
+		}
 	}
 	for _, entry := range copies {
 		member := c.FindMember(entry.Member)
@@ -208,9 +230,25 @@ func (a *assessment) findWindowLoss() ids.RangeSet {
 		return a.subject.Ranges.Subtract(a.covered).SelectFrom(a.ownStart)
 	}
 	if a.subject.Member == ArchiveHolder { // The next archive starts with the policy's window, and no older log is held for it.
-		return a.subject.Ranges.Subtract(a.covered.SelectFrom(a.policyStart)).SelectFrom(a.ownStart)
+		return a.subtractPolicyLog(a.subject.Ranges.SelectFrom(a.ownStart), a.covered.SelectFrom(a.policyStart))
 	}
-	return a.subject.Ranges.SelectFrom(a.ownStart)
+	return a.selectOwnWindow()
+}
+
+// selectOwnWindow returns the log that the subject's own window covers. It may have copied any since
+// its report, and the others release what they keep only for that window once it ends.
+func (a *assessment) selectOwnWindow() ids.RangeSet {
+	return a.subject.Ranges.Union(a.reachable).SelectFrom(a.ownStart)
+}
+
+// isIncludedNow reports whether window, although shorter, still covers all log of the subject's own window.
+func (a *assessment) isIncludedNow(window HistoryWindow) bool {
+	span, first := a.subject.Span, a.subject.Ranges.GetFirst().Position
+	if span == (HistoryWindow{}) || a.selectOwnWindow().SelectRecords().GetFirst().Position < first {
+		return false
+	}
+	end := a.reachable.GetEnd().Position // The subject may measure from an earlier one.
+	return window.Bytes > max(span.Bytes, int64(end-min(end, first))) || window.Age > span.Age
 }
 
 // findLastCopies returns the log that is lost if the subject goes.
@@ -277,15 +315,14 @@ func (c *Configuration) FindHistoryLoss(change Change) ids.RangeSet {
 		return a.findLastCopies()
 	}
 	// The member stays, with the policy's window and its new one.
-	span := a.subject.Span
-	if window, _ := parseMemberHistory(change.Value); window != nil && a.subject.Epoch == c.Epoch && span != (HistoryWindow{}) && (window.Bytes > span.Bytes || window.Age > span.Age) {
+	if window, _ := parseMemberHistory(change.Value); window != nil && a.subject.Epoch == c.Epoch && a.isIncludedNow(*window) {
 		return nil
 	}
 	if a.latestPolicyStart == nil {
 		return a.findWindowLoss().SelectRecords()
 	}
 	raisePoint(a.latestPolicyStart, a.policyStart)
-	return a.findWindowLoss().Subtract(ids.NewSuffix(*a.latestPolicyStart)).SelectRecords()
+	return a.subtractPolicyLog(a.findWindowLoss(), ids.NewSuffix(*a.latestPolicyStart)).SelectRecords()
 }
 
 // MayLeave reports whether the removal of the retiring member can complete. A reachable one first

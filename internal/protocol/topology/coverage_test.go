@@ -52,6 +52,7 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 	primary, subject := makeCopy(1, 900, 1000), makeCopy(5, 100, 1000)
 	synchronous := editCopy(subject, func(c *Copy) { c.IsCurrent = true })
 	lagging := editCopy(makeCopy(5, 100, 200), func(c *Copy) { c.PolicyStart, c.LatestPolicyStart = makePoint(100), makePoint(100) })
+	measuredEarly := editCopy(lagging, func(c *Copy) { c.Span.Bytes = 1000 })
 	remove, resync := Change{Kind: KindRemoveStandby}, Change{Kind: KindResyncStandby}
 	withGap, replacement := makeCopy(5, 100, 300, 950, 1000), makeCopy(4, 100, 300, 950, 1000)
 	makeComplete := func(first ids.Offset) Copy {
@@ -75,6 +76,8 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 		{"shorter window", setWindow("1d"), []Copy{primary, subject}, "offsets 100 to 899"},
 		{"window in another unit", setWindow("2GiB"), []Copy{primary, subject}, "offsets 100 to 899"},
 		{"shorter window that releases nothing yet", setWindow("20d"), []Copy{primary, subject}, ""},
+		{"size that only the member's own end fits", setWindow("5000B"), []Copy{primary, measuredEarly}, "offsets 100 to 199"},
+		{"size that the primary's end fits", setWindow("9001B"), []Copy{primary, measuredEarly}, ""},
 		{"longer window without evidence", setWindow("60d"), nil, ""},
 		{"replacement that joined later", remove, []Copy{primary, subject, makeCopy(4, 600, 1000)}, "offsets 100 to 599"},
 		{"replacement that lags", remove, []Copy{primary, subject, makeCopy(4, 100, 700)}, "offsets 700 to 899"},
@@ -96,6 +99,52 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 				t.Errorf("refused despite allow_history_loss: %v", err)
 			}
 		})
+	}
+}
+
+// The primary keeps offsets 100 to 899 only until west-1 has copied them.
+func TestShorterWindowLosesTheLogThatItsMemberHasYetToCopy(t *testing.T) {
+	current := newHistoryConfiguration(t)
+	current.Members[3].History = nil
+	for _, reportEpoch := range []ids.Epoch{current.Epoch - 1, current.Epoch} {
+		for _, window := range []string{"default", "20d"} {
+			backfilling := editCopy(makeCopy(5, 900, 1000), func(c *Copy) { c.Epoch = reportEpoch })
+			change := Change{Kind: KindSetMember, Name: "west-1", Key: "history", Value: window}
+			change.Copies = current.SelectEvidence(change, []Copy{makeCopy(1, 100, 1000), backfilling})
+			if lost := formatLoss(current, change); lost != "100 to 899" {
+				t.Errorf("with a report of epoch %d, the window %s loses %q, expected 100 to 899", reportEpoch, window, lost)
+			}
+		}
+	}
+}
+
+// The trim offset is 950, inside the segment that starts at offset 900.
+func TestTrimmedRecordsOfAKeptSegmentAreALoss(t *testing.T) {
+	trimStart := ids.Point{Position: makePoint(900).Position, Offset: 950}
+	trim := func(c *Copy) { c.PolicyStart, c.LatestPolicyStart = trimStart, trimStart }
+	for name, test := range map[string]struct {
+		change  Change
+		subject ids.MemberID
+	}{
+		"shorter window": {Change{Kind: KindSetMember, Name: "west-1", Key: "history", Value: "default"}, 5},
+		"removal":        {Change{Kind: KindRemoveStandby, Name: "west-1"}, 5},
+		"end of archive": {Change{Kind: KindSetPolicy, Key: "archive_url", Value: "none"}, ArchiveHolder},
+	} {
+		current, change := newHistoryConfiguration(t), test.change
+		current.TrimOffset, current.Members[3].History = 950, nil
+		current.Policy.Archive.URL, current.Archive.ID = "s3://bucket", "id"
+		change.Copies = []Copy{editCopy(makeCopy(1, 900, 1000), trim), editCopy(makeCopy(test.subject, 900, 1000), trim)}
+		if lost := formatLoss(current, change); !strings.HasPrefix(lost, "900 to ") {
+			t.Errorf("%s: the loss is %q, expected one from offset 900", name, lost)
+		}
+		change.AllowHistoryLoss = true
+		next, err := Apply(current, change)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if recorded := FormatRanges(ListOffsetRanges(next.GetLostRanges())); recorded != "offsets 900 to 949" {
+			t.Errorf("%s: the recorded loss is %q, expected offsets 900 to 949", name, recorded)
+		}
 	}
 }
 
@@ -207,12 +256,12 @@ func TestCopyCountsOnlyIfSomeoneGoesOnClaimingIt(t *testing.T) {
 		t.Errorf("the removal loses %s, although the primary keeps that until the replacement has it", actual)
 	}
 	current.Members[3].Retiring = true
-	if actual := formatLoss(current, change); actual != "100 to 999" {
+	if actual := formatLoss(current, change); actual != "0 to 999" {
 		t.Errorf("the removal loses %q, expected all of a window that no other member has", actual)
 	}
 	change.AllowHistoryLoss = true
 	next, err := Apply(current, change)
-	if err != nil || !slices.Equal(next.GetLostRanges(), makeRanges(100, 900)) {
+	if err != nil || !slices.Equal(next.GetLostRanges(), makeRanges(0, 900)) {
 		t.Errorf("the removal ends with %v and records %+v, expected the offsets outside the policy's window", err, next.Losses)
 	}
 }

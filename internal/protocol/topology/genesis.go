@@ -28,7 +28,9 @@ func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, po
 			return nil, err
 		}
 	}
-	genesis.Baseline.Windows = genesis.listWindows()
+	for _, window := range genesis.ListWindows() {
+		genesis.Baseline.Windows = append(genesis.Baseline.Windows, BaselineWindow{ScopedWindow: window})
+	}
 	primary := findElement(genesis.Members, func(member Member) bool { return member.SyncEligible })
 	if primary == nil {
 		return nil, Refuse("no data node is sync_eligible, so none can be the primary")

@@ -77,7 +77,7 @@ func (c *Configuration) addLoss(ranges ids.RangeSet, change Change, cause string
 // truncateLosses is for an override, after which the positions from end on hold other records.
 func (c *Configuration) truncateLosses(end ids.Point) {
 	reused, previous := ids.NewSuffix(end), c.Losses
-	c.Losses, c.Baseline.Absent = nil, c.Baseline.Absent.Subtract(reused)
+	c.Losses, c.Baseline = nil, c.Baseline.truncate(reused)
 	for _, loss := range previous {
 		if loss.Ranges, loss.Restored = loss.Ranges.Subtract(reused).SelectRecords(), loss.Restored.Subtract(reused); len(loss.Ranges) > 0 {
 			c.Losses = append(c.Losses, loss)
@@ -124,9 +124,9 @@ func (c *Configuration) selectRecordedLoss(lost ids.RangeSet, change Change, isM
 	// What a reachable member has of the policy's window is still copied, before it leaves or while it stays.
 	subject, _ := c.FindHistorySubject(change)
 	if a := c.assessCopies(subject, change.Copies); isMemberNext && !a.subject.IsSilent {
-		lost = lost.Intersect(a.findWindowLoss()).Subtract(ids.NewSuffix(a.policyStart))
+		lost = a.subtractPolicyLog(lost.Intersect(a.findWindowLoss()), ids.NewSuffix(a.policyStart))
 	} else {
-		lost = lost.Subtract(a.covered.SelectFrom(a.policyStart))
+		lost = a.subtractPolicyLog(lost, a.covered.SelectFrom(a.policyStart))
 	}
 	return slices.DeleteFunc(lost.SelectRecords(), func(r ids.Range) bool { return r.End == ids.UnboundedPoint })
 }

@@ -21,6 +21,8 @@ type Account struct {
 	// Epoch is the one that it knew then, and EmptyEpoch is that of its Holding.
 	Epoch      ids.Epoch `json:"epoch,omitempty"`
 	EmptyEpoch ids.Epoch `json:"empty_epoch,omitempty"`
+	// TrimOffset is that of Epoch.
+	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// IsUnknown is true for a new member that has not reported. It has been sent no log before End.
 	// The archive's account then has only Damaged.
 	IsUnknown bool `json:"unknown,omitempty"`
@@ -28,6 +30,14 @@ type Account struct {
 	End ids.Position `json:"end"`
 	// Archive is the archive that the holder is, or has shown that it can read.
 	Archive topology.ArchiveID `json:"archive,omitempty"`
+}
+
+// DescribeSilentCopy returns what a later report of the member is compared with.
+func (a *Account) DescribeSilentCopy() topology.SilentCopy {
+	return topology.SilentCopy{
+		Member: a.Member, Name: a.Name, Ranges: a.Has, EmptyEpoch: a.EmptyEpoch,
+		HasLaterLog: a.Has.GetEnd().Position == a.End && a.Archive == "",
+	}
 }
 
 // Ledger is all that one primary must pass to the next. It is immutable. An old one only keeps

@@ -10,6 +10,8 @@ import (
 type Holding struct {
 	Log   ids.LogID `json:"log,omitempty"`
 	Epoch ids.Epoch `json:"epoch"`
+	// TrimOffset is that of Epoch.
+	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// EmptyEpoch is the last in which it had no log. Between two reports with the same, it has only released log.
 	EmptyEpoch ids.Epoch `json:"empty_epoch,omitempty"`
 	// First starts its oldest segment, intact or not.

@@ -120,6 +120,10 @@ type StandbyStatus struct {
 	// HeldBytes is the log that the primary may not release because this
 	// standby lacks it, whether or not the history window also keeps it.
 	HeldBytes int64 `json:"held_bytes"`
+	// UnconfirmedBytes is the most log that a node keeps only because this standby's last report, of ReportEpoch,
+	// precedes a trim or a shorter window. HeldBytes is at least as much.
+	UnconfirmedBytes int64     `json:"unconfirmed_bytes,omitempty"`
+	ReportEpoch      ids.Epoch `json:"report_epoch,omitempty"`
 	// ReceiveBytesPerSecond is the standby's recent progress. One that is
 	// behind and below the write rate will never catch up.
 	ReceiveBytesPerSecond int64         `json:"receive_bytes_per_second"`
