@@ -1,5 +1,7 @@
 # A stall of the host failed tests on real processes
 
+The repetitions and excuses below now need [a measurement of the host](../tests-measure-the-host.md).
+
 **Found by.** Repeated runs with random stops of processes (0.5 to 1.6 s), stalled flushes (0.6 to 2 s), and overloaded cores.
 
 **Symptom.** Eight tests failed once each. In each case the product had answered correctly.

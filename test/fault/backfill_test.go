@@ -58,7 +58,7 @@ func TestLongWindowIsHandedToAReplacement(t *testing.T) {
 	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 2), newSite("east", 1, 1))))
 	c.MustRun("", "standby", "set", "east-1", "history", "30d", "--yes")
 	writer := c.NewClient()
-	appendBytes(c, writer, 12<<20)
+	swapInRemoteStandby(c, "east-1", func() { appendBytes(c, writer, 12<<20) })
 	for _, node := range []string{"main-1", "main-2", "main-3"} {
 		awaitFirstOffsetAbove(t, writer, node, 80)
 	}

@@ -31,9 +31,9 @@ func TestFullInterfaceHoldsStandbysBackUntilARelayTakesOver(t *testing.T) {
 				return member.Throttle != "" || member.LagRecords == nil || *member.LagRecords > windowRecords
 			})
 	}
-	earlier := c.GetStatus()
+	isHostOverloaded := c.beginOverloadCheck(clustertest.Timeout * 2 / 3)
 	status := c.AwaitStatus("a relay feeds the site, and it has caught up", func(status *admin.Status) bool {
-		return isRelayed(status) || status.Writable && status.Time.Sub(earlier.Time) > clustertest.Timeout*2/3 && isOverloaded(earlier, status)
+		return isRelayed(status) || status.Writable && isHostOverloaded(status)
 	})
 	if !isRelayed(status) {
 		knownbug.AllowFailure(t, "An overloaded cluster can fail to settle on a relay", "no relay", errors.New("no relay feeds a site that has caught up"))

@@ -57,7 +57,7 @@ func TestLossOfTheMainSiteAndTheMoveBack(t *testing.T) {
 func TestOverrideTellsEveryClientOfItsLoss(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 1), newSite("east", 3, 2))))
-	c.MustRun("shipped\n", "append")
+	swapInRemoteStandby(c, "east-1", func() { c.MustRun("shipped\n", "append") })
 	c.MustRun("", "read", "--site", "east", "--min-offset", "0")
 	c.Must(c.AddPartition(linkemulator.Partition{From: []string{"main"}}))
 	writer := c.NewClient()
@@ -124,7 +124,7 @@ func expectQuarantined(t *testing.T, dataDirectory, record string) {
 func TestTrustDisksEndsTheWaitForAMemberThatNeverReturns(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 1, 3))))
-	c.MustRun("saved\n", "append")
+	swapInRemoteStandby(c, "east-1", func() { c.MustRun("saved\n", "append") })
 	c.Must(c.Kill("main"))
 	c.Must(c.Start("main-2", "main-3"))
 	awaitFinding(c, "no_primary", "--trust-disks")

@@ -38,10 +38,13 @@ func TestOnlyALongFreezeOfThePrimaryCausesFailover(t *testing.T) {
 		pausedAt := time.Now()
 		c.Must(c.inject.Pause(before.Primary))
 		time.Sleep(1500 * time.Millisecond)
+		interval := c.Host.BeginInterval()
 		c.Must(c.inject.Restore(before.Primary))
+		freezeDuration := time.Since(pausedAt)
 		fetchBody(c.Cluster, http.MethodGet, "https://"+c.FindProcess(before.Primary).Address+"/livez", "")
 		c.awaitRecords(1)
-		freezeDuration := time.Since(pausedAt)
+		hostDelay, _ := interval.MeasureDelay() // The primary's own recovery is no part of the freeze.
+		freezeDuration += hostDelay
 		c.awaitRecords(recordRate)
 		term := c.AwaitHealthy().Term
 		if term != before.Term && freezeDuration >= before.Configuration.Policy.FailureTimeout {

@@ -144,9 +144,45 @@ func awaitFlush(c *clustertest.Cluster, name string) {
 	})
 }
 
-// isOverloaded reports whether a loaded cluster saved clearly less than recordRate between two statuses.
-func isOverloaded(earlier, later *admin.Status) bool {
-	return (float64(later.MinSavedOffset)-float64(earlier.MinSavedOffset))/later.Time.Sub(earlier.Time).Seconds() < 0.9*recordRate
+// beginOverloadCheck returns a function that reports whether, for at least minDuration since this call, the host has
+// been too short of cores or disk for the load. A low rate on a host that has spare capacity is the product's fault.
+func (c *loadedCluster) beginOverloadCheck(minDuration time.Duration) (isHostOverloaded func(*admin.Status) bool) {
+	const maxMissingShare = 0.1
+	interval, earlier := c.Host.BeginInterval(), c.GetStatus()
+	return func(later *admin.Status) bool {
+		duration := later.Time.Sub(earlier.Time)
+		rate := (float64(later.MinSavedOffset) - float64(earlier.MinSavedOffset)) / duration.Seconds()
+		if duration < minDuration || rate >= (1-maxMissingShare)*recordRate {
+			return false
+		}
+		delay, elapsed := interval.MeasureDelay()
+		c.t.Logf("the cluster saved %.0f of %d records/s, and the host took %v of %v", rate, recordRate, delay, elapsed)
+		return delay.Seconds()/elapsed.Seconds() >= max(maxMissingShare, (1-rate/recordRate)/2)
+	}
+}
+
+// swapInRemoteStandby makes the standby remoteName replace main-3 in the commit set, and then restores the former set.
+// A test with stabilizeCommitSet calls it to meet the swaps that it would otherwise never see.
+func swapInRemoteStandby(c *clustertest.Cluster, remoteName string, whileSwapped func()) {
+	isInCommitSet := func(status *admin.Status, name string) bool {
+		return status.Writable && slices.Contains(status.Configuration.ListCommitSetNames(), name)
+	}
+	var others []string
+	for _, member := range c.GetStatus().Configuration.Members {
+		if member.Site != "main" && member.Name != remoteName && member.SyncEligible {
+			others = append(others, member.Name)
+			c.MustRun("", "standby", "set", member.Name, "sync_eligible", "false", "--yes")
+		}
+	}
+	c.Must(c.Kill("main-3"))
+	c.AwaitStatus(remoteName+" has replaced main-3", func(status *admin.Status) bool { return isInCommitSet(status, remoteName) })
+	whileSwapped()
+	c.Must(c.Start("main-3"))
+	c.AwaitStatus("main-3 is back in the commit set", func(status *admin.Status) bool { return isInCommitSet(status, "main-3") })
+	for _, name := range others {
+		c.MustRun("", "standby", "set", name, "sync_eligible", "true", "--yes")
+	}
+	c.AwaitHealthy()
 }
 
 // countChanges returns how many epochs of the history are of the given kind.

@@ -20,7 +20,7 @@ func TestRoutineChangesKeepTheLastCopyOfHistory(t *testing.T) {
 	c := clustertest.Start(t, stabilizeCommitSet(newTwoSiteTopology()))
 	c.MustRun("", "standby", "set", "east-2", "history", "30d", "--yes")
 	writer := c.NewClient()
-	appendBytes(c, writer, 24*(128<<10))
+	swapInRemoteStandby(c, "east-2", func() { appendBytes(c, writer, 24*(128<<10)) })
 	for _, node := range []string{"main-1", "main-2", "main-3", "east-1"} {
 		awaitFirstOffsetAbove(t, writer, node, 12)
 	}
@@ -62,6 +62,7 @@ func TestNewPrimaryChargesEachStandbyWithItsOwnHold(t *testing.T) {
 	description.Policy.MaxHoldBytes = 10 * historyBytes
 	c := clustertest.Start(t, description)
 	writer := c.NewClient()
+	swapInRemoteStandby(c, "east-1", func() {})
 	c.Must(c.Kill("east-1"))
 	appendBytes(c, writer, 8*historyBytes)
 	c.MustRun("", "read", "--node", "east-2", "--from", "31", "--min-offset", "31")
@@ -97,12 +98,11 @@ func TestStandbyOnASlowLinkKeepsItsLogUntilTheLinkRecovers(t *testing.T) {
 		t.Fatalf("expected east-2 to serve its log with its lag, actual %+v", member)
 	}
 	c.ResetLinks()
-	earlier := c.GetStatus()
 	// This outlasts two tests of the link. Each needs more than the write rate, which a saturated host cannot carry.
-	const overloadDuration = 30 * time.Second
+	isHostOverloaded := c.beginOverloadCheck(30 * time.Second)
 	status = c.AwaitFullStatus("east-2 has joined, or the host is overloaded", func(status *admin.Status) bool {
 		isWaiting := status.FindMember("east-2").Role == topology.RoleNeedsResync && status.Writable
-		return devcluster.FindHealthProblem(status) == nil || isWaiting && status.Time.Sub(earlier.Time) > overloadDuration && isOverloaded(earlier, status)
+		return devcluster.FindHealthProblem(status) == nil || isWaiting && isHostOverloaded(status)
 	})
 	if member := status.FindMember("east-2"); member.Role == topology.RoleNeedsResync {
 		knownbug.AllowFailure(t, "An overloaded cluster can keep a standby from joining again", "has not joined", errors.New("east-2 has not joined: "+member.RejoinObstacle))

@@ -109,15 +109,16 @@ func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	}
 	c.Must(c.inject.RestoreAll())
 	c.AwaitHealthy()
-	earlier := c.GetStatus()
+	isHostOverloaded := c.beginOverloadCheck(0)
 	time.Sleep(4 * time.Second) // An automatic move back would begin by then.
 	c.awaitRecords(recordRate / 3)
 	status := c.GetStatus()
 	expectEqual(t, "the primary's site", status.FindMember(status.Primary).Site, "east")
+	wasHostOverloaded := isHostOverloaded(status)
 	switchover := []string{"switchover", "--to", "main-1", "--yes", "--wait"}
 	if result := c.Run("", switchover...); result.Status != 0 {
 		knownbug.AllowFailure(t, "An overloaded cluster can cancel a switchover", "was canceled", errors.New(result.String()))
-		expectEqual(t, "whether the cluster saved less than the offered rate before the switchover", isOverloaded(earlier, status), true)
+		expectEqual(t, "whether the host was overloaded before the switchover", wasHostOverloaded, true)
 		c.checkPromises()
 		c.MustRun("", switchover...)
 	}

@@ -148,7 +148,7 @@ func TestCommitsDoNotWaitForTheGrantsOfAStartedFrame(t *testing.T) {
 // Each short stall of a synchronous standby starts a trial of a warm candidate. Commits take two thirds of
 // the interface, so their own bursts queue for longer than maxQueueDelay at some seeds.
 func TestWarmCandidateDoesNotFloodAFullInterface(t *testing.T) {
-	const maxAddedDelay = 20 * time.Millisecond
+	const maxAddedDelay, maxTotalDelay = 20 * time.Millisecond, 40 * time.Millisecond
 	runScenario(t, configureBulkLoad, func(c *scenario) {
 		c.limitInterface(3)
 		c.runFor(300 * time.Millisecond)
@@ -158,7 +158,7 @@ func TestWarmCandidateDoesNotFloodAFullInterface(t *testing.T) {
 			load := c.measureInterface(c.n1, 150*time.Millisecond)
 			c.require(load.addedDelay <= maxAddedDelay, "lower classes add %v to the queue, expected at most %v", load.addedDelay, maxAddedDelay)
 			// No scheduler meets maxQueueDelay if commitDelay exceeds it. Any other excess is the known issue, up to limit.
-			limit := max(maxQueueDelay, load.commitDelay+maxQueueDelay/2)
+			limit := min(max(maxQueueDelay, load.commitDelay+maxQueueDelay/2), maxTotalDelay)
 			c.require(load.delay <= limit, "the queueing delay is %v, of which commits cause %v, expected at most %v", load.delay, load.commitDelay, limit)
 			if load.delay > maxQueueDelay && load.commitDelay <= maxQueueDelay {
 				knownbug.AllowFailure(t, "Lower traffic classes can add to a queue of over 25 ms", "lower classes raise",

@@ -231,19 +231,33 @@ func TestFlappingStandbyStallsWritesAtMostThreeTimes(t *testing.T) {
 	}
 }
 
-// Every process is paused again and again, as on a machine that is short of CPU.
+// countSwapsUnderPauses pauses every node again and again, as on a machine that is short of CPU.
+func (c *scenario) countSwapsUnderPauses(duration, maxPauseDuration time.Duration) int {
+	epoch := c.getNewest().Epoch
+	for end := c.now + duration; c.now < end; c.runFor(c.drawDuration(0, 100*time.Millisecond)) {
+		paused := drawElement(c.random, c.listHosts(kindNode)...)
+		paused.pauseProcess()
+		c.schedule(c.drawScale(time.Millisecond, maxPauseDuration), paused.resumeProcess)
+	}
+	return int(c.getNewest().Epoch - epoch)
+}
+
 func TestBusyMachinesCauseNoChurn(t *testing.T) {
 	runScenario(t, addLocalSpare, func(c *scenario) {
-		epoch := c.getNewest().Epoch
-		for end := c.now + 30*time.Second; c.now < end; c.runFor(c.drawDuration(0, 100*time.Millisecond)) {
-			paused := drawElement(c.random, c.listHosts(kindNode)...)
-			paused.pauseProcess()
-			c.schedule(c.drawScale(time.Millisecond, 80*time.Millisecond), paused.resumeProcess)
+		swapCount := c.countSwapsUnderPauses(30*time.Second, 80*time.Millisecond)
+		c.require(swapCount <= 1, "the commit set changed %d times", swapCount)
+		if swapCount > 0 {
+			knownbug.AllowFailure(t, "Busy machines can cause a needless swap", "was replaced",
+				errors.New("a synchronous standby was replaced by one that pauses as often"))
 		}
-		c.require(c.getNewest().Epoch <= epoch+1, "the commit set changed %d times", c.getNewest().Epoch-epoch)
-		if c.getNewest().Epoch > epoch {
-			knownbug.AllowFailure(t, "Busy machines can cause a needless swap", "was replaced", errors.New("a synchronous standby was replaced by one that pauses as often"))
-		}
+	})
+}
+
+// Nearly every seed of TestBusyMachinesCauseNoChurn has its one swap, so this bounds the known issue by the length of the pauses.
+func TestShortPausesCauseNoSwap(t *testing.T) {
+	runScenario(t, addLocalSpare, func(c *scenario) {
+		swapCount := c.countSwapsUnderPauses(10*time.Second, 20*time.Millisecond)
+		c.require(swapCount == 0, "the commit set changed %d times", swapCount)
 	})
 }
 

@@ -30,6 +30,8 @@ type Cluster struct {
 	*devcluster.Cluster
 	// AllowCrashes permits processes to exit by themselves.
 	AllowCrashes bool
+	// Host is the only evidence by which a test may excuse a delay.
+	Host *devcluster.HostMeter
 
 	t testing.TB
 }
@@ -103,11 +105,17 @@ func open(t testing.TB, options devcluster.Options) *Cluster {
 
 func launch(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
+	meterContext, stopMeter := context.WithCancel(context.Background()) // It outlasts t.Context, for the checks of cleanups.
+	t.Cleanup(stopMeter)
+	host, err := devcluster.StartHostMeter(meterContext, options.Directory)
+	if err != nil {
+		t.Fatal(err)
+	}
 	opened, err := devcluster.Open(options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	cluster := &Cluster{Cluster: opened, t: t}
+	cluster := &Cluster{Cluster: opened, Host: host, t: t}
 	t.Cleanup(cluster.finish)
 	return cluster
 }
@@ -154,7 +162,7 @@ func (c *Cluster) NewClient() *client.Client {
 }
 
 // Run runs an epochlog command against the cluster. Most have no flag for the reply timeout,
-// so one that has no result because the host stalled a process runs again.
+// so one that has no result runs again after a measured stall of the host.
 func (c *Cluster) Run(stdin string, arguments ...string) (result Result) {
 	c.t.Helper()
 	c.waitForReplies(func() map[string]string {
@@ -174,7 +182,7 @@ func (c *Cluster) MustRun(stdin string, arguments ...string) string {
 	return result.Stdout
 }
 
-// GetStatus returns the cluster's status. It waits for a process that the host has stalled.
+// GetStatus returns the cluster's status. It asks again after a measured stall of the host.
 func (c *Cluster) GetStatus() (status *admin.Status) {
 	c.t.Helper()
 	var err error

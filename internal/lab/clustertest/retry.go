@@ -13,21 +13,28 @@ import (
 const (
 	// replyTimeoutText describes a process that missed admin.DefaultReplyTimeout.
 	replyTimeoutText = "no reply within"
-	// maxHostStall is how long a process that the test has not paused may miss that timeout before the test sees it.
-	maxHostStall = 10 * time.Second
+	// minHostStall is the least delay of the host that can explain that, and maxHostStall the longest that a test tolerates.
+	minHostStall, maxHostStall = admin.DefaultReplyTimeout / 4, 10 * time.Second
 )
 
-// waitForReplies calls request until its details show no running process that missed the reply timeout, or maxHostStall has passed.
+// waitForReplies calls request again while a running process misses the reply timeout during a stall of the host.
 func (c *Cluster) waitForReplies(request func() (detailsByName map[string]string)) {
 	for deadline := time.Now().Add(maxHostStall); ; {
+		interval := c.Host.BeginInterval()
 		details := request()
 		isStalled := slices.ContainsFunc(c.ListProcesses(), func(process devcluster.Process) bool {
 			return process.State == devcluster.StateRunning && strings.Contains(details[process.Name], replyTimeoutText)
 		})
-		if !isStalled || time.Now().After(deadline) {
+		if !isStalled || time.Now().After(deadline) || !c.hasHostStalled(interval) {
 			return
 		}
 	}
+}
+
+func (c *Cluster) hasHostStalled(interval devcluster.HostInterval) bool {
+	delay, elapsed := interval.MeasureDelay()
+	c.t.Logf("a running process missed the reply timeout; the host took %v of %v", delay, elapsed)
+	return delay >= minHostStall
 }
 
 func listStatusDetails(status *admin.Status) map[string]string {
@@ -61,12 +68,14 @@ func listCommandDetails(result Result) map[string]string {
 	return details
 }
 
-// MustRunWhenReachable is MustRun for a change, and repeats it while it is refused because a status request timed out.
+// MustRunWhenReachable is MustRun for a change, and repeats it while it is refused because a status request
+// timed out during a stall of the host.
 func (c *Cluster) MustRunWhenReachable(arguments ...string) {
 	c.t.Helper()
 	WaitUntil(c.t, func() error {
+		interval := c.Host.BeginInterval()
 		result := c.Run("", arguments...)
-		if result.Status == 3 && strings.Contains(result.Stderr, replyTimeoutText) {
+		if result.Status == 3 && strings.Contains(result.Stderr, replyTimeoutText) && c.hasHostStalled(interval) {
 			return fmt.Errorf("epochlog %q: %v", arguments, result)
 		} else if result.Status != 0 {
 			c.t.Fatalf("epochlog %q: %v", arguments, result)

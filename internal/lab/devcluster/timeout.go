@@ -11,8 +11,11 @@ import (
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-// coreSampleInterval spans enough of the ticks of 10 ms in which /proc counts.
-const coreSampleInterval = 250 * time.Millisecond
+const (
+	// tickDuration is the unit in which /proc counts.
+	tickDuration       = 10 * time.Millisecond
+	coreSampleInterval = 25 * tickDuration
+)
 
 // WithAvailableTimeout is context.WithTimeout on a clock that omits the share of the cores which other
 // processes, or the host of a virtual machine, take from this process and the cluster. Without those it is the wall clock.
@@ -45,15 +48,26 @@ func (c *Cluster) sampleCores(cores []int) coreSample {
 	for _, process := range c.ListProcesses() {
 		sample.ticksByPID[process.PID] = readProcessTicks(process.PID)
 	}
-	stat, _ := os.ReadFile("/proc/stat") // Without it, all time counts.
+	for _, core := range readCoreTicks(cores) {
+		sample.totalTicks += core.total
+		sample.idleTicks += core.idle
+	}
+	return sample
+}
+
+type coreTicks struct{ total, idle, stolen int64 }
+
+// readCoreTicks returns zeros without /proc/stat.
+func readCoreTicks(cores []int) (ticks []coreTicks) {
+	stat, _ := os.ReadFile("/proc/stat")
 	for _, core := range cores {
 		var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal int64
 		_, counters, _ := strings.Cut(string(stat), fmt.Sprintf("\ncpu%d ", core))
 		_, _ = fmt.Sscan(counters, &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &steal)
-		sample.totalTicks += user + nice + system + idle + ioWait + interrupt + softInterrupt + steal
-		sample.idleTicks += idle + ioWait
+		total := user + nice + system + idle + ioWait + interrupt + softInterrupt + steal
+		ticks = append(ticks, coreTicks{total: total, idle: idle + ioWait, stolen: steal})
 	}
-	return sample
+	return ticks
 }
 
 // readProcessTicks returns utime plus stime, or 0 if the process does not exist.
