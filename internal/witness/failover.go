@@ -68,7 +68,11 @@ func (c *Core) attemptAppointment(active *round) blocker {
 	}
 	if current.IsFailoverPaused(c.now) {
 		until := current.FailoverPausedUntil.Format(time.RFC3339)
-		return blocker{fmt.Sprintf("primary %s is unreachable, but failover is paused until %s", c.getPrimaryMember().Name, until), commandResumeFailover}
+		description := fmt.Sprintf("primary %s is unreachable, but failover is paused until %s", c.getPrimaryMember().Name, until)
+		if c.mustAwaitPrimary(topology.KindPauseFailover) {
+			return blocker{description, commandTrustDisks}
+		}
+		return blocker{description, commandResumeFailover}
 	}
 	change := c.newOwnChange(topology.KindFailover)
 	if change.Evidence = evidence; current.Term != 0 {

@@ -16,9 +16,9 @@ const maxPlausibleEpoch = 1 << 48
 // checkNodeEpoch halts the group if a member knows a higher epoch than a later
 // linearizable read returns. A majority of the disks has then been rolled back,
 // and the next change would give an epoch a second configuration.
-func (c *Core) checkNodeEpoch(name string, epoch ids.Epoch) {
-	cause := halt{Node: name, Epoch: epoch}
-	if c.checkingEpoch || epoch > maxPlausibleEpoch || !c.replica.isHaltNeeded(cause) || c.getConfiguration().FindMemberByName(name) == nil {
+func (c *Core) checkNodeEpoch(cause halt) {
+	if c.checkingEpoch || cause.Epoch > maxPlausibleEpoch || !c.replica.isHaltNeeded(cause) ||
+		c.getConfiguration().FindMemberByName(cause.Node) == nil {
 		return
 	}
 	c.checkingEpoch = true
@@ -46,11 +46,17 @@ func (c *Core) announceHalt(to wire.Endpoint) {
 }
 
 func (c *Core) describeHalt(cause halt) string {
+	if cause.Epoch == c.getConfiguration().Epoch {
+		return fmt.Sprintf("changes and failover are halted: %s knows an epoch %d that the witnesses' disks had lost", cause.Node, cause.Epoch)
+	}
 	return fmt.Sprintf("changes and failover are halted: %s knows epoch %d, but the witnesses' disks end at epoch %d",
 		cause.Node, cause.Epoch, c.getConfiguration().Epoch)
 }
 
 func (c *Core) recordNodeConfiguration(received *topology.Configuration) {
+	if !c.replica.lacksEpoch(halt{Epoch: received.Epoch, LacksAdoption: !received.IsAdoption}) {
+		return
+	}
 	for _, active := range c.listRounds() {
 		if c.replica.Halt != nil && (active.nodeConfiguration == nil || received.Epoch > active.nodeConfiguration.Epoch) {
 			active.nodeConfiguration = received
@@ -70,15 +76,16 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 		return topology.Refuse("%s, so an override now appoints nobody; repeat the command", c.describeHalt(cause))
 	}
 	newest := *cmp.Or(change.Evidence.Configuration, c.getConfiguration())
-	hasHaltEpoch := newest.Epoch >= cause.Epoch
-	if mayUndoOverride(c.getConfiguration(), &newest, change.Evidence) {
+	hasHaltEpoch := change.Evidence.Configuration != nil && newest.Epoch >= cause.Epoch
+	isAbandoned := mayUndoOverride(c.getConfiguration(), &newest, change.Evidence)
+	if isAbandoned {
 		newest = *c.getConfiguration()
 	}
 	if term := findOtherOverride(&newest, change.Evidence); term != 0 && change.Kind != topology.KindAllowDataLoss {
 		return topology.Refuse("%s, and separate overrides began terms %d and %d; `%s` continues from the first, and quarantines the records saved after the second",
 			c.describeHalt(cause), newest.ForcedTerm, term, commandAllowDataLoss)
 	}
-	if newest.Epoch < cause.Epoch {
+	if !hasHaltEpoch || isAbandoned {
 		if change.Kind != topology.KindAllowDataLoss && !hasHaltEpoch {
 			return topology.Refuse("%s, and no reachable data node has that epoch; start %s, or run `%s` if it is lost",
 				c.describeHalt(cause), cause.Node, commandAllowDataLoss)

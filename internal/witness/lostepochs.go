@@ -56,7 +56,8 @@ func (s *state) hasLegacyOverride() bool {
 
 func (c *Core) recordNodeEpoch(name string, report topology.Report) {
 	if c.leadership != nil && c.leadership.epochSurvey != nil {
-		c.leadership.epochSurvey.reported[name] = report.Epoch <= c.getConfiguration().Epoch && report.ForcedTerm <= c.getConfiguration().ForcedTerm
+		hasLostEpoch := c.replica.lacksEpoch(newHalt(name, report)) || report.ForcedTerm > c.getConfiguration().ForcedTerm
+		c.leadership.epochSurvey.reported[name] = !hasLostEpoch
 	}
 }
 
@@ -84,10 +85,10 @@ func (c *Core) canSkipEpochs(kind topology.Kind) bool {
 	return isAppointment || kind.GetOrigin() == topology.OriginPrimary || c.detector.hasReplied && c.detector.getUnreachableReason() == ""
 }
 
-// mustAwaitPrimary reports whether a lost epoch could undo an operator's change. It exempts those that an appointment may depend on.
+// mustAwaitPrimary reports whether a change would take the number of an epoch that may be lost. Skipping that number
+// would give up its saved records, which the return of a member can still restore.
 func (c *Core) mustAwaitPrimary(kind topology.Kind) bool {
-	isExempt := kind == topology.KindPauseFailover || kind == topology.KindAddWitness || kind == topology.KindRemoveWitness
-	return c.replica.MayLackEpochs && c.replica.Halt == nil && kind.GetOrigin() == topology.OriginOperator && !isExempt && !c.canSkipEpochs(kind)
+	return c.replica.MayLackEpochs && c.replica.Halt == nil && !c.canSkipEpochs(kind)
 }
 
 // isAwaitingEpochSurvey reports whether the reachable members have yet to report.

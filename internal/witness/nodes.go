@@ -27,7 +27,7 @@ func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
 
 // handlePoll also answers nodes that are not members, so they learn that.
 func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
-	c.checkNodeEpoch(from.Name, poll.Epoch)
+	c.checkNodeEpoch(halt{Node: from.Name, Epoch: poll.Epoch})
 	// A removed witness completes no read, but can name its successors.
 	if poll.Nonce == (wire.Nonce{}) || c.findLeader() == nil || c.isKnownNonMember() {
 		c.announceIfNewer(from, poll.Epoch)
@@ -50,7 +50,7 @@ func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
 // handleProposal checks the certificate and the kind. topology.Apply checks the
 // boot ID and the epoch.
 func (c *Core) handleProposal(from wire.Peer, change topology.Change) {
-	c.checkNodeEpoch(from.Name, change.IfEpoch)
+	c.checkNodeEpoch(halt{Node: from.Name, Epoch: change.IfEpoch})
 	c.announceIfNewer(from.Endpoint, change.IfEpoch)
 	if change.IfEpoch != c.getConfiguration().Epoch {
 		return
@@ -65,7 +65,7 @@ func (c *Core) handleProposal(from wire.Peer, change topology.Change) {
 }
 
 func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
-	c.checkNodeEpoch(from.Name, reply.Report.Epoch)
+	c.checkNodeEpoch(newHalt(from.Name, reply.Report))
 	c.announceIfNewer(from, reply.Report.Epoch)
 	if reply.Report.ForcedTerm != c.getConfiguration().ForcedTerm {
 		c.announceOverride(from, reply.Report.Epoch)

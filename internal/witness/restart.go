@@ -232,7 +232,7 @@ func (c *Core) resolveWithoutLeader() {
 			c.waivedTerm = term + 1
 		}
 		if err = c.joinGroup(source); err == nil {
-			c.checkNodeEpoch(highest.Node, highest.Epoch)
+			c.checkNodeEpoch(halt{Node: highest.Node, Epoch: highest.Epoch})
 		}
 	}
 	if err != nil {

@@ -94,7 +94,7 @@ func (c *Core) sendRoundRequests(active *round) {
 	}
 	for _, member := range c.listProbedMembers(active) {
 		if c.replica.Halt != nil && active.reports[member.Name].Process.Boot == "" {
-			c.options.Send(getMemberEndpoint(member), &wire.Control{Poll: &wire.Poll{Epoch: active.epoch}})
+			c.options.Send(getMemberEndpoint(member), &wire.Control{Poll: &wire.Poll{Epoch: min(active.epoch, c.replica.Halt.Epoch-1)}})
 		}
 		c.options.Send(getMemberEndpoint(member), &wire.Control{Probe: &wire.Probe{Nonce: active.nonce}})
 	}

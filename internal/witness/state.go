@@ -53,6 +53,12 @@ type savedOffset struct {
 type halt struct {
 	Node  string    `json:"node"`
 	Epoch ids.Epoch `json:"epoch"`
+	// LacksAdoption is true if the node's Epoch is known not to be an adoption.
+	LacksAdoption bool `json:"lacks_adoption,omitempty"`
+}
+
+func newHalt(name string, report topology.Report) halt {
+	return halt{Node: name, Epoch: report.Epoch, LacksAdoption: !report.IsAdoption}
 }
 
 // state is the replicated state machine. Its JSON form is the snapshot.
@@ -159,7 +165,12 @@ func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
 }
 
 func (s *state) isHaltNeeded(cause halt) bool {
-	return cause.Epoch > s.Configuration.Epoch && (s.Halt == nil || cause.Epoch > s.Halt.Epoch)
+	return s.lacksEpoch(cause) && (s.Halt == nil || cause.Epoch > s.Halt.Epoch)
+}
+
+// lacksEpoch reports whether the epoch of cause is a lost one. An adoption is the only change that may share its number with one.
+func (s *state) lacksEpoch(cause halt) bool {
+	return cause.Epoch > s.Configuration.Epoch || cause.Epoch == s.Configuration.Epoch && s.Configuration.IsAdoption && cause.LacksAdoption
 }
 
 func (s *state) applyTransition(next *transition) {

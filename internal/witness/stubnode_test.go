@@ -71,6 +71,7 @@ func (n *stubNode) handleAnnounce(announce *wire.Announce) {
 	isNew := announced.Epoch > n.report.Epoch
 	if isNew {
 		n.configuration, n.report.Epoch, n.report.ForcedTerm = announced, announced.Epoch, announced.ForcedTerm
+		n.report.IsAdoption = announced.IsAdoption
 	}
 	if member := n.configuration.FindMemberByName(n.host.Name); member != nil && n.report.Confirmed {
 		n.report.Process.Member = member.ID

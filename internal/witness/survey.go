@@ -90,7 +90,8 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Co
 	case err != nil:
 		return nil, err
 	case c.mustAwaitPrimary(change.Kind):
-		return nil, topology.Refuse("a data node that has not answered since the witnesses' disks were overridden could undo this change; start every data node, or restore a primary first")
+		return nil, topology.Refuse("a data node that has not answered since the witnesses' disks were overridden could undo this change; "+
+			"start every data node, or appoint a primary first, if need be with `%s`", commandTrustDisks)
 	case change.Kind == topology.KindRemoveWitness:
 		return next, cmp.Or(c.checkWitnessMajority(next, survey), c.checkNodesAreInformed(next))
 	case change.Kind == topology.KindRevoke:

@@ -7,7 +7,12 @@
 - **Failed attempt:** that term first reset the known saved offset and stopped reads, as an override does, and a tester had empty disks appointed. The configuration now names the term
   that the same primary continues, whose logs still count (`witness.TestForcedTermOfTheSamePrimaryKeepsTheSavedOffset`).
 - **Cost:** that change fences the primary's term once, as a switchover does. Whatever the unreported member saved in lost epochs is then quarantined without a halt.
-- **Limits:** without a primary, a pause of failover and a change of the witnesses still use the next epoch, since an appointment may depend on them.
-  If the appointee of a lost `--allow-data-loss` returns before any change, that override stands. It gave up whatever the former primary saves until the sites meet, and the adoption's plan now says so.
+- **Second fix:** without a primary, a pause of failover and every change of the witnesses still took the next epoch. They now wait for an appointment too. None is needed for one:
+  a majority that can commit them can also vote, and an override ignores a pause.
+- **Rejected:** skipping epochs for those. A skip without a forced term hides the lost epochs from the witnesses. With one, a pause or the automatic readmission of a witness
+  would give up the records of a member whose return could still have restored them.
+- **Third fix:** an adoption takes the number after the adopted epoch, which another absent member may know too. A configuration and a report now say whether their epoch is an adoption,
+  so that member halts the witnesses as one with a later epoch does. A skip was rejected for the same reason.
+- **Limits:** if the appointee of a lost `--allow-data-loss` returns before any change, that override stands. It gave up whatever the former primary saves until the sites meet, and the adoption's plan now says so.
 - **Test:** `witness.TestChangeAfterARestoreOutranksTheEpochsOfAnUnreportedMember`, `witness.TestChangeThatALostEpochCouldUndoIsRefusedWithoutAPrimary`,
-  `witness.TestSwapAfterARestoreOutranksALostOverrideOfAnAsyncStandby`.
+  `witness.TestSwapAfterARestoreOutranksALostOverrideOfAnAsyncStandby`, `witness.TestNoChangeWithoutAPrimaryReusesALostEpoch`, `witness.TestLostEpochWithTheNumberOfAnAdoptionIsAdoptedToo`.

@@ -81,7 +81,7 @@ func (n *Node) getReport(now time.Time) topology.Report {
 		report.ReplacedDisk = replacement.Old
 	}
 	if configuration := n.GetConfiguration(); configuration != nil {
-		report.ForcedTerm = configuration.ForcedTerm
+		report.ForcedTerm, report.IsAdoption = configuration.ForcedTerm, configuration.IsAdoption
 	}
 	if from := n.follower.discardedFrom; n.follower.isDiscarding && from.Position < state.End.Position {
 		report.End, report.LastTerm = from, state.Terms.FindTermBefore(from.Position)

@@ -99,6 +99,7 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 		next.WitnessKey = change.WitnessKey
 	}
 	next.Epoch++
+	next.IsAdoption = change.Kind == KindAdopt
 	next.skipLostEpochs(current, change)
 	next.markChangedWindows(current)
 	next.carryBaseline(current, change.Kind)

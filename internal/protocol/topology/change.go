@@ -199,6 +199,8 @@ type Report struct {
 	// Epoch and ForcedTerm are those of the newest configuration that the node knows.
 	Epoch      ids.Epoch `json:"epoch"`
 	ForcedTerm ids.Term  `json:"forced_term,omitempty"`
+	// IsAdoption is that field of the same configuration.
+	IsAdoption bool `json:"is_adoption,omitempty"`
 	// Confirmed is true once the witnesses have confirmed its membership
 	// since it started. Until then Process.Member is not to be trusted.
 	Confirmed bool `json:"confirmed"`

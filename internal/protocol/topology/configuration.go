@@ -65,6 +65,8 @@ type Configuration struct {
 	SkippedEpochCount ids.Epoch `json:"skipped_epoch_count,omitempty"`
 	// EpochClockOffset is by how much the first epoch exceeded the Unix time in milliseconds. Every skip adds it to the clock.
 	EpochClockOffset ids.Epoch `json:"epoch_clock_offset,omitempty"`
+	// IsAdoption is true if this epoch continues one that the witnesses had lost. Another lost epoch may have its number.
+	IsAdoption bool `json:"is_adoption,omitempty"`
 	// NextID is the next unused member or witness ID.
 	NextID uint64 `json:"next_id"`
 }

@@ -129,7 +129,7 @@ func adoptConfiguration(c *Configuration, change Change) error {
 		return Refuse("no data node returned a configuration newer than epoch %d", c.Epoch)
 	}
 	adopted := change.Evidence.Configuration.clone()
-	if adopted.Cluster != c.Cluster || adopted.Epoch <= c.Epoch {
+	if adopted.Cluster != c.Cluster || adopted.Epoch < c.Epoch || adopted.Epoch == c.Epoch && !c.IsAdoption {
 		return Refuse("epoch %d of cluster %s does not follow epoch %d of cluster %s", adopted.Epoch, adopted.Cluster, c.Epoch, c.Cluster)
 	}
 	if err := adopted.Validate(); err != nil {
