@@ -67,12 +67,13 @@ var archiveFaultActions = []action{
 }
 
 // drawArchive adds an archive to the parameters of a seed.
-func (p *parameters) drawArchive(s *scheduler) {
+func (p *parameters) drawArchive(seed uint64) {
+	s := deriveStream(seed, "archive")
 	p.policy.Archive = topology.ArchivePolicy{
 		URL: archiveURL, Interval: drawElement(s.random, 200*time.Millisecond, time.Second, 3*time.Second),
 		Age: drawElement(s.random, 0, 0, time.Second), AllowsGap: s.drawChance(0.3),
 	}
-	p.faults = slices.Concat(p.faults, drawSubset(s, archiveFaultActions))
+	p.faults = slices.Concat(p.faults, drawSubset(seed, "archive faults", archiveFaultActions))
 	p.maxStoreDelay = drawElement(s.random, time.Millisecond, 50*time.Millisecond, time.Second)
 }
 

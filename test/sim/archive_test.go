@@ -28,9 +28,9 @@ func TestRandomFaultsWithAnArchive(t *testing.T) {
 }
 
 func (s *simulation) runSeedWithArchive() {
-	chosen := drawParameters(&s.scheduler)
-	chosen.drawArchive(&s.scheduler)
-	s.runWith(chosen)
+	chosen := drawParameters(s.seed)
+	chosen.drawArchive(s.seed)
+	s.runPlan(drawPlan(s.seed, chosen))
 }
 
 // useArchive gives each node a disk of 128 KiB above its reserve.

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -60,10 +62,10 @@ type bitFlip struct {
 	original byte
 }
 
-func (s *simulation) newDisk(kind hostKind) *disk {
-	d := &disk{memory: vfs.NewMemory(s.random.Uint64()), syncFactor: 1}
-	if kind == kindNode {
-		d.memory.SetCapacity(s.diskBytes)
+func (h *host) newDisk() *disk {
+	d := &disk{memory: vfs.NewMemory(h.streams.disk.random.Uint64()), syncFactor: 1}
+	if h.kind == kindNode {
+		d.memory.SetCapacity(h.sim.diskBytes)
 	}
 	return d
 }
@@ -71,7 +73,7 @@ func (s *simulation) newDisk(kind hostKind) *disk {
 // saveImage takes a block-level snapshot, which may catch writes in progress.
 func (h *host) saveImage() {
 	image := &disk{
-		memory:     h.disk.memory.Clone(h.sim.random.Uint64()),
+		memory:     h.disk.memory.Clone(h.streams.disk.random.Uint64()),
 		durable:    h.disk.durable,
 		flips:      slices.Clone(h.disk.flips),
 		syncFactor: 1,
@@ -95,7 +97,7 @@ func (h *host) restoreImage(index int) {
 
 // wipeDisk ends the process, and replaces its disk with an empty one.
 func (h *host) wipeDisk() {
-	h.replaceDisk(h.sim.newDisk(h.kind))
+	h.replaceDisk(h.newDisk())
 	h.sim.trace(h, "disk is wiped")
 }
 
@@ -130,6 +132,12 @@ func (d *disk) listFiles(directory string) (paths []string) {
 // listSegmentFiles returns the paths of a node's segments, oldest first.
 func (d *disk) listSegmentFiles() []string {
 	return selectElements(d.listFiles(filepath.Join(dataDirectory, "log")), func(path string) bool { return filepath.Ext(path) == ".log" })
+}
+
+func parseSegmentStart(path string) (start ids.Position, isSegment bool) {
+	digits, _, _ := strings.Cut(filepath.Base(path), "-")
+	position, err := strconv.ParseUint(digits, 16, 64)
+	return ids.Position(position), err == nil
 }
 
 // measureUsedBytes returns the size of a file without its trailing zeros, or 0
@@ -171,7 +179,13 @@ func (h *host) flipBit(path string, bitIndex int64) {
 		}
 		h.sim.recordDataLoss(h) // Above the stored saved point, recovery takes damage for a torn tail.
 		if h.kind == kindNode {
+			if start, isSegment := parseSegmentStart(path); isSegment {
+				h.flippedSegmentLimit = max(h.flippedSegmentLimit, start+1)
+			}
 			segment := h.sim.findDamagedSegment(flip)
+			if paths := d.listSegmentFiles(); filepath.Base(path) == "doublewrite" && len(paths) > 0 { // That segment lacks its content.
+				segment = h.sim.findSegmentRange(paths[len(paths)-1])
+			}
 			h.destroyed = h.destroyed.Union(segment) // The file may yet grow.
 			h.flippedSegments = h.flippedSegments.Union(segment)
 			h.sim.recordDestruction(h, segment.Intersect(h.sim.getStoredCopy(d)))

@@ -53,8 +53,8 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 		n.startArchiveRequest(request, n.getEpoch())
 	default:
 		delay := n.drawSyncDuration()
-		if request.Kind == replication.DiskRecordSaved && n.sim.drawChance(0.2) {
-			delay += n.sim.drawDuration(0, time.Second) // No write waits for it, so other requests may overtake it.
+		if request.Kind == replication.DiskRecordSaved && n.host.streams.disk.drawChance(0.2) {
+			delay += n.host.streams.disk.drawDuration(0, time.Second) // No write waits for it, so other requests may overtake it.
 		}
 		n.schedule(delay, func() { n.awaitRequest(request, func() { n.executeDiskRequest(request) }) })
 	}
@@ -96,7 +96,8 @@ func (n *nodeShell) startJournalWrite(request *replication.DiskRequest) {
 }
 
 func (n *nodeShell) drawSyncDuration() time.Duration {
-	return n.host.disk.extraSyncLatency + time.Duration(n.host.disk.syncFactor)*n.sim.drawDuration(n.sim.syncLatency/2, 2*n.sim.syncLatency)
+	duration := n.host.streams.disk.drawDuration(n.sim.syncLatency/2, 2*n.sim.syncLatency)
+	return n.host.disk.extraSyncLatency + time.Duration(n.host.disk.syncFactor)*duration
 }
 
 // awaitRequest is awaitDisk for the start of request.

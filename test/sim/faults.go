@@ -49,32 +49,6 @@ var faultActions = []action{
 	{"site loss and override", (*simulation).loseSite},
 }
 
-// runActions runs one of actions after each random gap, until the cluster is healed.
-func (s *simulation) runActions(actions []action, meanGap time.Duration) {
-	s.schedule(s.drawDuration(0, 2*meanGap), func() {
-		s.runAction(actions)
-		if !s.isHealed {
-			s.runActions(actions, meanGap)
-		}
-	})
-}
-
-func (s *simulation) runAction(actions []action) {
-	if chosen := drawElement(s.random, actions...); chosen.run != nil && !s.isHealed {
-		s.trace(nil, "action: %s", chosen.name)
-		s.count("action: " + chosen.name)
-		chosen.run(s)
-	}
-}
-
-// onMilestone aims faults at the moments around a proposal or a commit, which
-// faults at random times would seldom hit.
-func (s *simulation) onMilestone() {
-	if s.drawChance(s.milestoneFaultRate) {
-		s.schedule(s.drawScale(10*time.Microsecond, 50*time.Millisecond), func() { s.runAction(s.faults) })
-	}
-}
-
 // scheduleUndo ends a fault after a random time, or when the cluster is healed.
 func (s *simulation) scheduleUndo(undo func()) { s.scheduleUndoAfter(s.drawFaultDuration(), undo) }
 

@@ -31,7 +31,7 @@ func TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne(t *testing.T) {
 			standby.damageEachCopy(damaged.Bytes[:16])
 			applyToEach(nodes, (*host).startProcess)
 			c.waitUntil(checkProgress, progressTimeout, 100*time.Millisecond, func() string {
-				c.confirmUnsavedDamage()
+				c.confirmUnsavedDamage((*host).hasUnrepairedFault)
 				if c.getNewestTimeline().getSavedOffset() == 0 {
 					return "no append has been saved"
 				}

@@ -29,7 +29,8 @@ type host struct {
 	site  int
 	index int
 	// label is the name, made unique.
-	label string
+	label   string
+	streams hostStreams
 	// issuedAt is the time in its certificate. seeds, if set, are the witnesses in its
 	// configuration file, which otherwise lists them all.
 	issuedAt time.Time
@@ -65,6 +66,8 @@ type host struct {
 	destroyed ids.RangeSet
 	// flippedSegments is the part of destroyed that had a flipped bit. An override resets it only if no flip remains.
 	flippedSegments ids.RangeSet
+	// flippedSegmentLimit exceeds the start of each segment, saved or not, in which a bit has flipped.
+	flippedSegmentLimit ids.Position
 	// unreported is log of which the cluster knew nothing: the node brought it along when it was last admitted, or
 	// found it again on an old image. lastStored is what it had before, and isImageUnread is true until it has started on that image.
 	unreported    ids.RangeSet
@@ -87,7 +90,8 @@ func (s *simulation) addHost(kind hostKind, name string, site int) *host {
 		h.label = fmt.Sprintf("%s.%d", name, h.index)
 	}
 	h.Endpoint = wire.Endpoint{Name: name, Address: h.label + ":7000"}
-	h.disk = s.newDisk(kind)
+	h.streams = deriveHostStreams(s.seed, h.label)
+	h.disk = h.newDisk()
 	s.hosts = append(s.hosts, h)
 	s.hostsByAddress[h.Address] = h
 	return h
@@ -177,9 +181,12 @@ type process struct {
 
 // startProcess powers the host on and starts its program, unless that runs.
 func (h *host) startProcess() {
-	if h.isRunning() || h.isDestroyed {
-		return
+	if !h.isRunning() && !h.isDestroyed {
+		h.sim.runWithStream(h.streams.steps, h.launchProcess)
 	}
+}
+
+func (h *host) launchProcess() {
 	s := h.sim
 	h.releaseProcess()
 	h.isPoweredOff = false
@@ -280,7 +287,7 @@ func (p *process) schedule(delay time.Duration, run func()) { p.sim.pushEvent(de
 
 // scheduleSoon models waking another goroutine.
 func (p *process) scheduleSoon(run func()) {
-	p.schedule(p.sim.drawDuration(time.Microsecond, p.sim.maxWakeupDelay), run)
+	p.schedule(p.host.streams.wakeups.drawDuration(time.Microsecond, p.sim.maxWakeupDelay), run)
 }
 
 // repeat calls run after every interval, until the process ends.
@@ -290,7 +297,7 @@ func (p *process) repeat(interval time.Duration, run func()) {
 		p.schedule(interval, step)
 		run()
 	}
-	p.schedule(p.sim.drawDuration(0, interval), step)
+	p.schedule(p.host.streams.wakeups.drawDuration(0, interval), step)
 }
 
 func (p *process) runStep(run func()) {
@@ -299,8 +306,10 @@ func (p *process) runStep(run func()) {
 	case p.isPaused:
 		p.backlog = append(p.backlog, run)
 	default:
-		run()
-		p.finishStep()
+		p.sim.runWithStream(p.host.streams.steps, func() {
+			run()
+			p.finishStep()
+		})
 	}
 }
 

@@ -56,7 +56,7 @@ func (e *linkEnd) handleClosed() { e.node.core.HandleClosed(e.node.readClock(), 
 func (e *linkEnd) startFrame(frame *replication.Frame) {
 	n := e.node
 	n.checkShipTarget(e)
-	if n.sim.drawChance(0.2) {
+	if n.host.streams.wakeups.drawChance(0.2) {
 		n.scheduleSoon(func() { e.sendFrame(frame) })
 	} else {
 		n.schedule(0, func() { e.sendFrame(frame) })

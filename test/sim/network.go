@@ -69,7 +69,7 @@ func (s *simulation) drawLatency(from, to *host) time.Duration {
 	if from.site != to.site {
 		latency = s.remoteLatency
 	}
-	latency = s.drawDuration(latency, latency+latency/2)
+	latency = from.streams.network.drawDuration(latency, latency+latency/2)
 	if len(s.linkFaults) > 0 {
 		latency += s.drawFaultDelay(from) + s.drawFaultDelay(to)
 	}
@@ -94,13 +94,14 @@ func (p *process) sendControl(to wire.Endpoint, message *wire.Control) {
 	if s.encodesControl {
 		message = s.recodeControl(message)
 	}
-	for isSending := true; isSending; isSending = s.drawChance(s.control.duplicationRate) {
-		if s.drawChance(s.control.lossRate) || !s.isReachable(p.host, target) {
+	stream := p.host.streams.network
+	for isSending := true; isSending; isSending = stream.drawChance(s.control.duplicationRate) {
+		if stream.drawChance(s.control.lossRate) || !s.isReachable(p.host, target) {
 			continue
 		}
 		delay := s.drawLatency(p.host, target)
-		if s.drawChance(s.control.delayRate) {
-			delay += s.drawScale(time.Millisecond, s.control.maxDelay)
+		if stream.drawChance(s.control.delayRate) {
+			delay += stream.drawScale(time.Millisecond, s.control.maxDelay)
 		}
 		if s.delayControl != nil {
 			delay += s.delayControl(route{p.host, target}, message)

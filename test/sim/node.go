@@ -104,7 +104,7 @@ func (n *nodeShell) handleControl(from *host, message *wire.Control) {
 // finishStep acts on the replica's output once the checks have seen the step. Sometimes
 // it lets more events come first, as a busy host does.
 func (n *nodeShell) finishStep() {
-	if n.sim.drawChance(0.05) {
+	if n.host.streams.wakeups.drawChance(0.05) {
 		n.checkState()
 		n.scheduleSoon(func() {})
 	} else {

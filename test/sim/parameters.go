@@ -77,15 +77,16 @@ func newReferenceParameters() parameters {
 // drawParameters varies everything by seed. Each seed enables only some faults
 // (swarm testing), because a run with all of them never stays healthy for long
 // enough to reach the states that one of them would.
-func drawParameters(s *scheduler) parameters {
+func drawParameters(seed uint64) parameters {
 	p := newReferenceParameters()
-	p.drawTopology(s)
-	p.drawMachines(s)
-	p.drawLoad(s.random)
-	p.drawWideArea(s)
+	p.drawTopology(deriveStream(seed, "topology"))
+	p.drawMachines(deriveStream(seed, "machines"))
+	p.drawLoad(deriveStream(seed, "load").random)
+	p.drawWideArea(deriveStream(seed, "wide area"))
 
-	p.faults = drawSubset(s, faultActions)
-	p.operatorActions = drawSubset(s, operatorActions)
+	p.faults = drawSubset(seed, "faults", faultActions)
+	p.operatorActions = drawSubset(seed, "operator actions", operatorActions)
+	s := deriveStream(seed, "fault rates")
 	p.faultGap = s.drawScale(100*time.Millisecond, 3*time.Second)
 	p.operatorGap = s.drawScale(100*time.Millisecond, 3*time.Second)
 	p.faultsEndAt = s.drawDuration(4*time.Second, 20*time.Second)
@@ -103,16 +104,17 @@ func drawParameters(s *scheduler) parameters {
 	return p
 }
 
-func drawSubset(s *scheduler, actions []action) []action {
-	share := drawElement(s.random, 0.1, 0.25, 0.5, 0.9)
-	return selectElements(actions, func(action) bool { return s.drawChance(share) })
+// drawSubset has a stream for each action, so that a new action changes only the seeds that enable it.
+func drawSubset(seed uint64, purpose string, actions []action) []action {
+	share := drawElement(deriveStream(seed, purpose).random, 0.1, 0.25, 0.5, 0.9)
+	return selectElements(actions, func(candidate action) bool { return deriveStream(seed, purpose+"/"+candidate.name).drawChance(share) })
 }
 
 func (p *parameters) isEnabled(fault string) bool {
 	return slices.ContainsFunc(p.faults, func(enabled action) bool { return enabled.name == fault })
 }
 
-func (p *parameters) drawTopology(s *scheduler) {
+func (p *parameters) drawTopology(s randomStream) {
 	random := s.random
 	p.siteCount, p.nodeSites, p.witnessSites = 1+random.IntN(3), nil, nil
 	p.policy.SyncStandbys = drawElement(random, 0, 1, 1, 1, 2, 2, 2, 2, 2, 3)
@@ -145,7 +147,7 @@ func drawOwnWindow(random *rand.Rand) topology.HistoryWindow {
 }
 
 // drawWideArea gives a site that has a relay enough standbys to need one.
-func (p *parameters) drawWideArea(s *scheduler) {
+func (p *parameters) drawWideArea(s randomStream) {
 	p.policy.WANCompression, p.policy.SiteRelay = s.drawChance(0.5), s.drawChance(0.3)
 	if p.policy.SiteRelay {
 		site, count := s.random.IntN(p.siteCount), min(2+s.random.IntN(2), maxNodeHosts-len(p.nodeSites))
@@ -153,7 +155,7 @@ func (p *parameters) drawWideArea(s *scheduler) {
 	}
 }
 
-func (p *parameters) drawMachines(s *scheduler) {
+func (p *parameters) drawMachines(s randomStream) {
 	random := s.random
 
 	p.stripeBytes = drawElement[int64](random, 1, 4<<10, 64<<20)

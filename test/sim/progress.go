@@ -96,7 +96,7 @@ func (s *simulation) superviseCluster() {
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
 	if s.now > s.faultsEndAt+10*time.Second { // A repair from a peer comes first.
-		s.confirmUnsavedDamage()
+		s.confirmUnsavedDamage((*host).hasFlippedBit)
 	}
 	s.releaseArchiveHold()
 	for _, h := range s.listMemberHosts(newest) {
@@ -138,13 +138,13 @@ const waitingForLongerLog = "is beyond every intact log"
 const reasonUnsavedDamage = "an intact disk has every saved record"
 
 // confirmUnsavedDamage ends the wait beside a damaged log that is longer than an intact one with every saved record.
-func (s *simulation) confirmUnsavedDamage() {
+func (s *simulation) confirmUnsavedDamage(isDamaged func(*host) bool) {
 	newest := s.getNewest()
 	hasMember := func(predicate func(*host) bool) bool {
 		return slices.ContainsFunc(newest.CommitSet, func(entry topology.Process) bool { return predicate(s.getMemberHost(entry.Member)) })
 	}
 	for _, h := range s.listHosts(kindWitness) {
-		if w := h.getWitness(); w != nil && strings.Contains(w.core.GetStatus().WaitingFor, waitingForLongerLog) && hasMember((*host).hasFlippedBit) && hasMember(s.isDiskIntact) {
+		if w := h.getWitness(); w != nil && strings.Contains(w.core.GetStatus().WaitingFor, waitingForLongerLog) && hasMember(isDamaged) && hasMember(s.isDiskIntact) {
 			s.count("damaged log needed trust_disks")
 			s.submitChange(h, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch, Reason: reasonUnsavedDamage})
 		}

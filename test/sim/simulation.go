@@ -3,16 +3,15 @@
 // producer.Producer) on one goroutine, over a seeded network, clocks and disks,
 // and checks every promise after every step. docs/simulator.md is its manual.
 //
-//	the world     scheduler, host, network, socket, disk
+//	the world     scheduler, random, host, network, socket, disk
 //	the shells    node, flusher, link, witness
 //	the users     writer, reader, operator
-//	the faults    parameters, faults, faultmodel
+//	the faults    parameters, plan, faults, faultmodel
 //	the checks    savedlog, check_node, check_epochs, check_calls, progress
 package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
@@ -29,6 +28,11 @@ type simulation struct {
 	parameters
 	network
 	tracer
+
+	seed uint64
+	// plan is nil in a scenario.
+	plan           *faultPlan
+	milestoneCount int
 
 	hosts          []*host
 	hostsByAddress map[string]*host
@@ -66,7 +70,8 @@ type simulation struct {
 func newSimulation(seed uint64, output tracer) *simulation {
 	output.counts = map[string]int{}
 	return &simulation{
-		scheduler:             scheduler{random: rand.New(rand.NewPCG(seed, 0))},
+		scheduler:             scheduler{randomStream: deriveStream(seed, "script")},
+		seed:                  seed,
 		network:               network{cutCounts: map[route]int{}, linkFaults: map[*host]linkFault{}},
 		tracer:                output,
 		hostsByAddress:        map[string]*host{},
@@ -77,17 +82,8 @@ func newSimulation(seed uint64, output tracer) *simulation {
 	}
 }
 
-// runSeed injects random faults, heals the cluster, and requires it to recover.
-func (s *simulation) runSeed() { s.runWith(drawParameters(&s.scheduler)) }
-
-func (s *simulation) runWith(chosen parameters) {
-	s.startCluster(chosen)
-	s.runActions(s.faults, s.faultGap)
-	s.runActions(s.operatorActions, s.operatorGap)
-	s.runFor(s.faultsEndAt)
-	s.healCluster()
-	s.checkProgress()
-}
+// runSeed runs the plan that the seed draws.
+func (s *simulation) runSeed() { s.runPlan(drawPlan(s.seed, drawParameters(s.seed))) }
 
 // catchViolation calls run, and returns the check that it failed, if any.
 func (s *simulation) catchViolation(run func()) (failure *violation) {
@@ -141,7 +137,7 @@ func (s *simulation) startCluster(chosen parameters) {
 		h.bootstrapWitness()
 	}
 	for _, h := range s.hosts {
-		s.schedule(s.drawDuration(0, 20*time.Millisecond), h.startProcess)
+		s.schedule(h.streams.wakeups.drawDuration(0, 20*time.Millisecond), h.startProcess)
 	}
 	s.observeDisturbances()
 	s.startLoad()
@@ -149,13 +145,13 @@ func (s *simulation) startCluster(chosen parameters) {
 
 func (s *simulation) startLoad() {
 	s.isLoadEnabled = true
-	for range s.writerCount {
-		s.addWriter().generateLoad()
+	for index := range s.writerCount {
+		s.runWithStream(deriveStream(s.seed, fmt.Sprint("writer ", index)), func() { s.addWriter().generateLoad() })
 	}
-	for range s.readerCount {
-		(&reader{sim: s}).run()
+	for index := range s.readerCount {
+		s.runWithStream(deriveStream(s.seed, fmt.Sprint("reader ", index)), (&reader{sim: s}).run)
 	}
-	s.queryBounds()
+	s.runWithStream(deriveStream(s.seed, "bounds"), s.queryBounds)
 }
 
 func (s *simulation) runFor(duration time.Duration) {
@@ -164,7 +160,7 @@ func (s *simulation) runFor(duration time.Duration) {
 		if next := s.popEvent(); next.process != nil {
 			next.process.runStep(next.run)
 		} else {
-			next.run()
+			s.runWithStream(next.stream, next.run)
 		}
 	}
 	s.now = end

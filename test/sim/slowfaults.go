@@ -21,10 +21,10 @@ func (s *simulation) drawFaultDelay(h *host) time.Duration {
 	fault := s.linkFaults[h]
 	delay := fault.extraRoundTrip / 2
 	if fault.jitter > 0 {
-		delay += s.drawDuration(0, fault.jitter/2)
+		delay += h.streams.network.drawDuration(0, fault.jitter/2)
 	}
-	if fault.lossRate > 0 && s.drawChance(fault.lossRate) {
-		delay += s.drawRetransmissionDelay()
+	if fault.lossRate > 0 && h.streams.network.drawChance(fault.lossRate) {
+		delay += h.drawRetransmissionDelay()
 	}
 	return delay
 }

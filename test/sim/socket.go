@@ -61,7 +61,7 @@ func (p *process) dial(to wire.Endpoint, handler socketHandler, accept func(*nod
 		switch node := target.getNode(); {
 		case local.isClosed:
 		case !s.isReachable(p.host, target) || !s.isReachable(target, p.host) || node != nil && node.isPaused:
-			p.schedule(s.drawRetransmissionDelay(), connect)
+			p.schedule(p.host.drawRetransmissionDelay(), connect)
 		case node == nil:
 			local.close()
 			handler.handleClosed()
@@ -76,8 +76,8 @@ func (p *process) dial(to wire.Endpoint, handler socketHandler, accept func(*nod
 	return local
 }
 
-func (s *simulation) drawRetransmissionDelay() time.Duration {
-	return s.drawDuration(10*time.Millisecond, 200*time.Millisecond)
+func (h *host) drawRetransmissionDelay() time.Duration {
+	return h.streams.network.drawDuration(10*time.Millisecond, 200*time.Millisecond)
 }
 
 func (c *socket) isWritable() bool {
@@ -168,7 +168,7 @@ func (c *socket) receivePacket() {
 	}
 	head, wasFull := c.inbox[0], !c.peer.isWritable()
 	if s.now < c.stalledUntil || !s.isReachable(c.peer.process.host, c.process.host) {
-		c.scheduleReceive(s.drawRetransmissionDelay())
+		c.scheduleReceive(c.process.host.drawRetransmissionDelay())
 		return
 	}
 	if head.message == nil {
@@ -177,7 +177,7 @@ func (c *socket) receivePacket() {
 		return
 	}
 	if !c.handler.handleMessage(head.message) {
-		c.scheduleReceive(s.drawRetransmissionDelay())
+		c.scheduleReceive(c.process.host.drawRetransmissionDelay())
 		return
 	}
 	c.inbox, c.inboxBytes = c.inbox[1:], c.inboxBytes-head.byteCount

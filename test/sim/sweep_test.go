@@ -112,6 +112,7 @@ func runSweep(t *testing.T, firstSeed, seedCount uint64, run func(*simulation)) 
 		failure := s.catchViolation(func() { run(s) })
 		if failure != nil {
 			t.Errorf("seed %d: %v\n\treplay: go test ./test/sim -run %s -trace-events -seed %[1]d", seed, failure, t.Name())
+			storeFailedPlan(t, s)
 		}
 		return outcome.recordRun(s, failure)
 	})
@@ -153,7 +154,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 		if runTraced(seed, second); !bytes.Equal(first.Sum(nil), second.Sum(nil)) {
 			t.Errorf("two runs of seed %d have different traces", seed)
 		}
-		if traced.eventCount != untraced.eventCount || traced.random.Uint64() != untraced.random.Uint64() {
+		if traced.eventCount != untraced.eventCount || !slices.Equal(traced.drawFromEachStream(), untraced.drawFromEachStream()) {
 			t.Errorf("seed %d takes %d steps with a trace and %d without, or draws other numbers", seed, traced.eventCount, untraced.eventCount)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/node/transfer"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -184,7 +185,16 @@ func (u *supplier) sendFrame() {
 	})
 }
 
-// checkFrame requires that log goes to a member, and is saved unless it is for a repair.
+// isInheritedBeforeDamage reports whether an override appointed the primary of term with b in its log, and with a flipped bit after b
+// or in its segment. That primary cannot ship b, so its standbys fetch b from each other.
+func (s *simulation) isInheritedBeforeDamage(b *batch, term ids.Term) bool {
+	appointment := s.getConfiguration(ids.Epoch(term))
+	primary := s.nodesByBoot[appointment.Primary().Boot]
+	segmentStart := primary.log.FindSegmentStart(b.Start.Position).Position
+	return appointment.ForcedTerm == term && b.Term < term && primary.tip.hasPrefix(b) && segmentStart < primary.host.flippedSegmentLimit
+}
+
+// checkFrame requires that log goes to a member, and is saved unless it is for a repair or the primary cannot ship it.
 func (u *supplier) checkFrame(frame []byte) {
 	n, s, peer := u.node, u.node.sim, u.socket.peer.process.host
 	if n.configuration.FindMemberByName(peer.Name) == nil {
@@ -200,6 +210,9 @@ func (u *supplier) checkFrame(frame []byte) {
 		case wire.PriorityCatchUp: // The primary knows that it is saved, which this node may not have heard.
 			if slices.ContainsFunc(s.timelines, func(t *timeline) bool { return t.contains(known) }) {
 				allowed = n.tip
+			} else if known != nil && s.isInheritedBeforeDamage(known, u.cursor.Request.Term) {
+				allowed = n.tip
+				s.count("inherited log was fetched before it was saved")
 			}
 			s.count("log was fetched to catch up")
 			s.counts["byte was fetched to catch up"] += sent.Length

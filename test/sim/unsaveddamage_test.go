@@ -28,6 +28,10 @@ func (h *host) damageEachCopy(data []byte) {
 	}
 }
 
+func (d *disk) hasDamagedDoublewriteFile() bool {
+	return slices.ContainsFunc(d.flips, func(flip bitFlip) bool { return filepath.Base(flip.path) == "doublewrite" })
+}
+
 // The other members' logs could be shorter because they have lost saved records.
 func TestRecoveryKeepsTheLogBeforeDamageThatNoPeerCanRepair(t *testing.T) {
 	runScenario(t, func(p *parameters) {
@@ -45,14 +49,18 @@ func TestRecoveryKeepsTheLogBeforeDamageThatNoPeerCanRepair(t *testing.T) {
 		}
 		applyToEach(members, (*host).killProcess)
 		c.n1.damageEachCopy(flushed[2].Bytes[:16])
+		expected := flushed[1]
+		if c.n1.disk.hasDamagedDoublewriteFile() { // Its checksum covers the earlier batches too.
+			expected = c.getNewestTimeline().getTip()
+		}
 		term := c.getNewest().Term
 		applyToEach(members, (*host).startProcess)
 		c.waitFor("a new term has begun", func() bool {
-			c.confirmUnsavedDamage()
+			c.confirmUnsavedDamage((*host).hasUnrepairedFault) // Recovery replaces a damaged doublewrite file.
 			return c.getNewest().Term > term
 		})
 		c.waitForWrites()
-		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(flushed[1]), "the new primary lacks the intact log before %+v", flushed[1].End())
+		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(expected), "the new primary lacks the intact log before %+v", expected.End())
 	})
 }
 
@@ -74,7 +82,7 @@ func TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember(t *testing.T) 
 		c.waitForCatchUp(c.n4)
 		applyToEach(c.listHosts(kindNode), (*host).killProcess)
 		c.sync1.damageEachCopy(damaged.Bytes[:16])
-		isLastFlushDamaged := slices.ContainsFunc(c.sync1.disk.flips, func(flip bitFlip) bool { return filepath.Base(flip.path) == "doublewrite" })
+		isLastFlushDamaged := c.sync1.disk.hasDamagedDoublewriteFile()
 		applyToEach([]*host{c.n1, c.sync2}, (*host).wipeDisk)
 		heal := c.partitionHosts([]*host{c.sync1}, []*host{c.n4})
 		applyToEach(append([]*host{c.n1, c.sync1, c.sync2, c.n4}, c.witnesses...), (*host).startProcess)

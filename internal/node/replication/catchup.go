@@ -53,7 +53,7 @@ func (p *primary) reviewOffer(now time.Time, s *standby) (offer wire.Offer) {
 	s.hasLogGap = s.hasLogGap && end < p.copyStart.Position
 	mayFetchLocally := s.isShippable() && !s.isFedAtOnce() && !s.isFull() && !s.getRoute().IsRelayed() && (policy.SiteRelay || !policy.ForbidsAutomaticRelay)
 	mayFillGap := s.hasLogGap && end >= p.findSkipLimit(now, s)
-	// The log before the primary's is saved, also before the term's start marker is.
+	// The log before copyStart is saved, unless an override's appointee has damage in the unsaved log that it inherited.
 	offer.Logs = p.listLogs(max(p.node.saved.Position, p.copyStart.Position), func(peer *standby) bool {
 		isLocal := peer.member.Site == s.member.Site && !peer.ack.Impaired && now.Sub(peer.ackedAt) <= 2*(keepaliveInterval+peer.roundTrip)
 		return peer != s && peer.ack.First.Position <= end && (mayFillGap || p.isSavedKnown() && mayFetchLocally && isLocal)
