@@ -36,8 +36,6 @@ type Local struct {
 	Absent, Unavailable ids.RangeSet
 	// Fingerprint is the last result of Worker.GetFingerprint that was not empty, perhaps from before a restart.
 	Fingerprint string
-	// IsCurrentPrimary is true if Configuration is known to be the newest.
-	IsCurrentPrimary bool
 }
 
 // Worker proves that its node reaches the archive, and uploads while it is elected. It serves one generation of the archive.
@@ -263,13 +261,13 @@ func (w *Worker) finishUpload(now time.Time, uploader *archive.Uploader, epoch i
 
 func (w *Worker) startCheck(local *Local, isStale bool) Job {
 	w.isChecking = true
-	configuration, fingerprint, isCurrentPrimary := local.Configuration, local.Fingerprint, local.IsCurrentPrimary
+	configuration, fingerprint := local.Configuration, local.Fingerprint
 	checksWrite := w.report.Write.Fault != "" || !w.checkAt.Before(w.writeCheckAt)
 	var handle *archive.Archive
 	var writeError error
 	return Job{
 		func(access *archive.Access) (err error) {
-			if handle, err = access.Open(configuration, fingerprint, isCurrentPrimary); err == nil && checksWrite {
+			if handle, err = access.Open(configuration, fingerprint); err == nil && checksWrite {
 				writeError = handle.CheckWritePermission(access.Lifetime, checkInterval)
 			}
 			return err

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/archiver"
-	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -35,7 +34,6 @@ func (n *Node) runArchiveJobs(now time.Time) {
 	}
 	n.identity.ArchiveFingerprint = cmp.Or(n.archive.GetFingerprint(), n.identity.ArchiveFingerprint)
 	local := archiver.Local{Configuration: n.GetConfiguration(), Log: n.log, Saved: n.saved.Position, Fingerprint: n.identity.ArchiveFingerprint}
-	local.IsCurrentPrimary = n.primary != nil && readview.MeasureStaleness(n.primary.getFreshTime(), now) <= maxCopyStaleness
 	if directory := n.keeper.GetDirectory(); directory != nil {
 		local.Absent, local.Unavailable = directory.Absent, directory.Unavailable
 	}

@@ -43,7 +43,7 @@ func openHourlyLog(t *testing.T, segmentCount int) *wal.Log {
 func archiveHourlyLog(t *testing.T, store archive.Store, configuration *topology.Configuration) *archive.Snapshot {
 	log := openHourlyLog(t, 10)
 	access := archive.Access{Lifetime: t.Context(), OpenStore: func(string) (archive.Store, error) { return store, nil }, GenerateID: func() string { return "id" }}
-	created, err := access.Open(configuration, "", true)
+	created, err := access.Open(configuration, "")
 	require.NoError(t, err)
 	task := &archive.Task{
 		Branch: archive.Branch{Terms: log.GetState().Terms, Kind: topology.LogKindRecords}, Saved: log.GetState().End.Position,

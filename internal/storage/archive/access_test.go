@@ -13,10 +13,10 @@ func TestRestoredClusterTakesNoStoreWithoutItsAncestor(t *testing.T) {
 	store := new(MemoryStore)
 	access := Access{Lifetime: t.Context(), GenerateID: rand.Text, OpenStore: func(string) (Store, error) { return store, nil }}
 	configuration := &topology.Configuration{Cluster: "child", Archive: topology.Archive{Ancestors: []topology.Ancestor{{Cluster: "cluster"}}}}
-	_, err := access.Open(configuration, "", true)
+	_, err := access.Open(configuration, "")
 	require.ErrorIs(t, err, ErrWrongStore)
 	require.Equal(t, "object count", len(store.objects), 0)
 	store = mounted
-	_, err = access.Open(configuration, "", true)
+	_, err = access.Open(configuration, "")
 	require.NoError(t, err)
 }

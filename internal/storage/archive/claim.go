@@ -175,7 +175,7 @@ func (g *Gap) getCancellationName() string {
 }
 
 func (l *Log) cancelGap(ctx context.Context, gap Gap) error {
-	return ignoreExisting(writeVersionedDocument(ctx, l.archive.store, l.getDirectory()+"/gaps/"+gap.getCancellationName(), FormatVersion, struct{}{}))
+	return ignoreExisting(writeVersionedDocument(ctx, l.archive.store, l.getDirectory()+"/gaps/"+gap.getCancellationName(), cancellationFormatVersion, struct{}{}))
 }
 
 func (g *Gap) getKey(l *Log) string {

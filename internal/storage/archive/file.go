@@ -187,11 +187,19 @@ func (u *fileUpload) Commit() error {
 			return err
 		}
 	}
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%w: %s", ErrExists, target)
+	if !errors.Is(err, fs.ErrExist) {
+		return classifyFileError(err)
 	}
-	return classifyFileError(err)
+	// An NFS client repeats a request whose response was lost, and then finds its own link.
+	source, sourceError := u.file.Stat()
+	if linked, err := os.Stat(target); cmp.Or(sourceError, err) == nil && os.SameFile(source, linked) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrExists, target)
 }
+
+// HasOtherWriter is true, since Commit recognizes its own link.
+func (s *fileStore) HasOtherWriter(context.Context, string) bool { return true }
 
 func (u *fileUpload) Abort() {
 	if u.file != nil {

@@ -4,46 +4,71 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// A primary that an override has replaced still takes its configuration for the newest while its commit set answers.
-func TestOverriddenPrimaryCreatesNoSecondIdentity(t *testing.T) {
-	for name, deletedKeyPart := range map[string]string{"identity": "clusters/", "every document": ".json"} {
+// openAsNode runs the check of a node whose configuration has epoch and agreedID. It would propose the ID "second".
+func openAsNode(t *testing.T, store Store, epoch ids.Epoch, agreedID topology.ArchiveID, fingerprint string) (*Archive, error) {
+	access := Access{Lifetime: t.Context(), OpenStore: func(string) (Store, error) { return store, nil }}
+	access.GenerateID = func() string { return "second" }
+	a, err := access.Open(&topology.Configuration{Cluster: "cluster", Epoch: epoch, Archive: topology.Archive{ID: agreedID}}, fingerprint)
+	if err != nil {
+		return nil, err
+	}
+	return a, a.CheckWritePermission(t.Context(), time.Minute)
+}
+
+func TestStaleNodeCreatesNoSecondIdentity(t *testing.T) {
+	for name, deletedKeyPart := range map[string]string{"identity": "clusters/", "every document": ".json", "every object": "/"} {
 		t.Run(name, func(t *testing.T) {
 			f, store, _ := newArchivedFixture(t)
-			access := Access{Lifetime: t.Context(), OpenStore: func(string) (Store, error) { return store, nil }, GenerateID: func() string { return "second" }}
-			deleteDocuments := func() {
-				maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool { return strings.Contains(key, deletedKeyPart) })
-			}
-			deleteDocuments()
-			_, err := access.Open(&topology.Configuration{Cluster: "cluster", Term: f.term - 1}, "", true)
-			require.ErrorIs(t, err, ErrWrongStore)
-			_, err = access.Open(&topology.Configuration{Cluster: "cluster", Term: f.term, Archive: topology.Archive{ID: f.archive.ID}}, "", true)
+			maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool { return strings.Contains(key, deletedKeyPart) })
+			_, err := openAsNode(t, store, 1, "", "")
 			require.NoError(t, err)
+			_, err = Open(t.Context(), store, "cluster")
+			require.ErrorIs(t, err, ErrNotFound)
 
-			deleteDocuments()
-			created, err := access.Open(&topology.Configuration{Cluster: "cluster", Term: f.term}, "", true)
+			_, err = openAsNode(t, store, 2, f.archive.ID, f.archive.GetFingerprint())
 			require.NoError(t, err)
-			require.Equal(t, "identity that the current primary creates for a new archive_url", created.ID, "second")
+			stored, err := Open(t.Context(), store, "cluster")
+			require.NoError(t, err)
+			require.Equal(t, "stored ID", stored.ID, f.archive.ID)
 		})
 	}
 }
 
-func TestStaleNodeCreatesNoSecondIdentityInAnEmptiedStore(t *testing.T) {
-	f, store, _ := newArchivedFixture(t)
-	access := Access{Lifetime: t.Context(), OpenStore: func(string) (Store, error) { return store, nil }, GenerateID: func() string { return "second" }}
-	newest := &topology.Configuration{Cluster: "cluster", Term: f.term, Archive: topology.Archive{ID: f.archive.ID}}
-
-	clear(store.objects)
-	_, _ = access.Open(&topology.Configuration{Cluster: "cluster"}, "", false) // A refusal would be correct.
-	_, err := access.Open(newest, f.archive.GetFingerprint(), true)
-	knownbug.ExpectFailure(t, "A node that was cut off can give an emptied store another identity", "its identity is second", err)
-
-	delete(store.objects, getIdentityKey("cluster"))
-	_, err = access.Open(newest, f.archive.GetFingerprint(), true)
+// Every node may restart between the agreement and its next check, and so have no fingerprint.
+func TestOnlyTheStoreWithTheAgreedProposalGetsTheIdentity(t *testing.T) {
+	chosen, other := new(MemoryStore), new(MemoryStore)
+	proposed, err := openAsNode(t, chosen, 1, "", "")
 	require.NoError(t, err)
+	_, err = propose(t.Context(), other, Identity{ID: "other", Cluster: "cluster"})
+	require.NoError(t, err)
+
+	_, err = openAsNode(t, other, 2, proposed.ID, "")
+	require.ErrorIs(t, err, ErrWrongStore)
+	_, err = openAsNode(t, chosen, 2, proposed.ID, "")
+	require.NoError(t, err)
+	_, err = Open(t.Context(), chosen, "cluster")
+	require.NoError(t, err)
+}
+
+func TestIdentityOfAnEarlierArchiveYieldsToTheCurrentOne(t *testing.T) {
+	store := new(MemoryStore)
+	earlier, err := Create(t.Context(), store, Identity{ID: "earlier", Cluster: "cluster", Epoch: 2})
+	require.NoError(t, err)
+	clear(store.objects)
+	current, err := Create(t.Context(), store, Identity{ID: "current", Cluster: "cluster", Epoch: 5})
+	require.NoError(t, err)
+	clear(store.objects)
+	require.NoError(t, earlier.CheckIdentity(t.Context()))
+
+	_, err = openAsNode(t, store, 5, current.ID, "")
+	require.ErrorIs(t, err, ErrWrongStore) // Without a fingerprint, this may be another machine's directory.
+	require.NoError(t, current.CheckIdentity(t.Context()))
+	require.ErrorIs(t, earlier.CheckIdentity(t.Context()), ErrWrongStore)
 }

@@ -74,6 +74,9 @@ func (u *memoryUpload) Commit() error {
 	return nil
 }
 
+// HasOtherWriter implements Store. No commit is repeated.
+func (s *MemoryStore) HasOtherWriter(context.Context, string) bool { return true }
+
 // Read implements Store.
 func (s *MemoryStore) Read(_ context.Context, key string, offset int64, buffer []byte) (int, error) {
 	if err := s.begin("read", key); err != nil {

@@ -207,6 +207,7 @@ func TestSegmentsNeedNoOtherObject(t *testing.T) {
 				f.appendBatch(record.KindTermStart, 0, make([]byte, record.HeaderSize))
 				f.appendSegments(1, 2, 10)
 				f.upload(uploader)
+				delete(store.objects, getProposalKey("cluster")) // It is of no use once the identity exists.
 				keys := slices.Sorted(maps.Keys(store.objects))
 				for _, key := range keys {
 					if strings.Contains(key, pattern) && (name != "damaged" || len(store.objects[key].content) > 70) {
@@ -491,15 +492,6 @@ func TestLogBeforeAnUnreadableObjectIsStoredAgain(t *testing.T) {
 	objectFaults["cold"].apply(store, segments[2].Key)
 	f.audit(uploader)
 	require.NoError(t, readAll(t, f.getArchivedLog(), 0, 4))
-}
-
-func TestStoreThatLostItsIdentityIsNotUnused(t *testing.T) {
-	require.NoError(t, CheckUnused(t.Context(), new(MemoryStore), "cluster"))
-	f, store, uploader := newArchivedFixture(t)
-	delete(store.objects, getIdentityKey("cluster"))
-	require.ErrorIs(t, CheckUnused(t.Context(), store, "cluster"), ErrWrongStore)
-	f.audit(uploader)
-	require.NoError(t, CheckUnused(t.Context(), store, "cluster"))
 }
 
 // The appointee has all of an archived segment, but not the checkpoint after it, and so extends that segment.

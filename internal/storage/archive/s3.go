@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -61,6 +62,11 @@ func (c *watchedConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+const writerMetadataKey = "writer"
+
+// processWriterID is shared by every store, since a node opens its store again at each check.
+var processWriterID = rand.Text()
+
 // s3Store is a prefix of a bucket.
 type s3Store struct {
 	client *s3.Client
@@ -68,6 +74,8 @@ type s3Store struct {
 	// prefix is empty or ends with a slash.
 	prefix   string
 	endpoint string
+	// writerID is in the metadata of each object that it creates.
+	writerID string
 	// partSlots bounds the parts in flight, across uploads.
 	partSlots chan struct{}
 }
@@ -114,7 +122,7 @@ func openS3Store(bucket, prefix string, options StoreOptions) (*s3Store, error) 
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: settings.AccessKeyID, SecretAccessKey: settings.SecretAccessKey, SessionToken: settings.SessionToken}, nil
 		}),
-		HTTPClient: s3Sender{options.LimitNetwork},
+		HTTPClient: s3Sender{options.LimitNetwork}, HTTPSignerV4: newS3Signer(),
 		Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
 			options.MaxAttempts, options.MaxBackoff, options.RateLimiter = maxRequestAttempts, maxRequestBackoff, ratelimit.None
 		}),
@@ -124,7 +132,10 @@ func openS3Store(bucket, prefix string, options StoreOptions) (*s3Store, error) 
 		ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 		ContinueHeaderThresholdBytes: -1,
 	})
-	return &s3Store{client: client, endpoint: settings.Endpoint, bucket: &bucket, prefix: strings.TrimPrefix(prefix+"/", "/"), partSlots: make(chan struct{}, maxConcurrentParts)}, nil
+	return &s3Store{
+		client: client, endpoint: settings.Endpoint, bucket: &bucket, prefix: strings.TrimPrefix(prefix+"/", "/"),
+		writerID: processWriterID, partSlots: make(chan struct{}, maxConcurrentParts),
+	}, nil
 }
 
 // classifyS3Error adds the sentinel that err stands for. A 409, for a conflicting
@@ -149,6 +160,9 @@ func classifyS3Error(key string, err error) error {
 		return fmt.Errorf("%w: %s", ErrExists, key)
 	case status == http.StatusInsufficientStorage || strings.Contains(code, "QuotaExceeded"):
 		return fmt.Errorf("%w: %w", ErrFull, err)
+	case code == "SignatureDoesNotMatch": // The server's own text names only the key.
+		return fmt.Errorf("%w: the store computed another signature for %s (%s): either a proxy changes the path, Host or another "+
+			"signed header, or region or secret_access_key is not the store's", fs.ErrPermission, key, code)
 	case status == http.StatusForbidden:
 		return fmt.Errorf("%w: %w", fs.ErrPermission, err)
 	default:
@@ -206,6 +220,9 @@ func (s *s3Store) readRange(ctx context.Context, key string, offset int64, buffe
 		return 0, classifyS3Error(key, err)
 	}
 	defer response.Body.Close()
+	if encoding := aws.ToString(response.ContentEncoding); encoding != "" && encoding != "identity" {
+		return 0, fmt.Errorf("the store or a proxy sent %s with Content-Encoding %q, expected the stored bytes", key, encoding)
+	}
 	length := aws.ToInt64(response.ContentLength)
 	if length <= 0 || length > int64(len(buffer)) {
 		return 0, fmt.Errorf("the store answered a read of %d bytes of %s with a length of %d", len(buffer), key, length)
@@ -215,6 +232,20 @@ func (s *s3Store) readRange(ctx context.Context, key string, offset int64, buffe
 		err = fmt.Errorf("%w after %d of %d bytes of %s: %s", errInterrupted, byteCount, length, key, err.Error())
 	}
 	return byteCount, err
+}
+
+// HasOtherWriter reads the object's metadata, since the library or a proxy repeats a commit whose response was lost.
+func (s *s3Store) HasOtherWriter(ctx context.Context, key string) bool {
+	response, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: s.bucket, Key: new(s.prefix + key)})
+	if err != nil {
+		return false
+	}
+	writerID, isFound := response.Metadata[writerMetadataKey]
+	return isFound && writerID != s.writerID
+}
+
+func (s *s3Store) getMetadata() map[string]string {
+	return map[string]string{writerMetadataKey: s.writerID}
 }
 
 // List continues after a short page, which a server may return at any time.

@@ -82,7 +82,8 @@ func (u *s3Upload) Write(data []byte) (int, error) {
 func (u *s3Upload) startPart() error {
 	s := u.store
 	if u.uploadID == nil {
-		created, err := s.client.CreateMultipartUpload(u.ctx, &s3.CreateMultipartUploadInput{Bucket: s.bucket, Key: u.getKey()})
+		input := &s3.CreateMultipartUploadInput{Bucket: s.bucket, Key: u.getKey(), Metadata: s.getMetadata()}
+		created, err := s.client.CreateMultipartUpload(u.ctx, input)
 		if err != nil {
 			return err
 		}
@@ -126,7 +127,7 @@ func (u *s3Upload) Commit() error {
 	s := u.store
 	if u.uploadID == nil {
 		_, err := s.client.PutObject(u.ctx, &s3.PutObjectInput{
-			Bucket: s.bucket, Key: u.getKey(), IfNoneMatch: new("*"),
+			Bucket: s.bucket, Key: u.getKey(), IfNoneMatch: new("*"), Metadata: s.getMetadata(),
 			Body: bytes.NewReader(u.buffer.Bytes()), ContentMD5: u.takeDigest(),
 		})
 		if err == nil {

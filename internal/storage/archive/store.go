@@ -54,6 +54,8 @@ type Store interface {
 	// List returns, in order, the keys that are under directory, which may be empty, and sort
 	// after the key after. It returns fewer than limit only if there are no more.
 	List(ctx context.Context, directory, after string, limit int) ([]Entry, error)
+	// HasOtherWriter reports whether the object at key, for which a Commit has returned ErrExists, is known to be another process's.
+	HasOtherWriter(ctx context.Context, key string) bool
 	// Delete succeeds if the object is missing.
 	Delete(ctx context.Context, key string) error
 	// AbortUploads removes what unfinished uploads under directory have left, if they began before cutoff.

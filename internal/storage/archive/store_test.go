@@ -179,6 +179,7 @@ func TestS3Store(t *testing.T) {
 	t.Parallel()
 	server := s3test.Start(t)
 	runStoreChecks(t, func(t *testing.T) Store { return openTestS3Store(t, server.Endpoint) })
+	runProxyChecks(t, server)
 	runWithFault := func(name string, fault s3test.Fault, check func(*testing.T, Store)) {
 		t.Run(name, func(t *testing.T) {
 			server.SetFault(fault)

@@ -274,7 +274,9 @@ func (u *Uploader) commitSegment(ctx context.Context, l *Log, segment *Segment, 
 	}
 	err := upload.Commit()
 	if errors.Is(err, ErrExists) {
-		u.duplicateCount++
+		if l.archive.store.HasOtherWriter(ctx, segment.Key) {
+			u.duplicateCount++
+		}
 		_, err = l.archive.verifySegment(ctx, segment)
 	} else if err == nil {
 		_, err = l.archive.readIndex(ctx, *segment)

@@ -31,7 +31,7 @@ func TestOnlyCancellationsHaveVersion3(t *testing.T) {
 			cancellationCount++
 			require.Equal(t, "whether version 2 opens "+name, gapNamePattern.MatchString(name), false)
 			require.ErrorContains(t, envelope.ParseJSON(object.content, 2, new(struct{})), "format version is 3")
-		} else if path.Ext(name) == ".json" {
+		} else if path.Ext(name) == ".json" && key != getProposalKey("cluster") {
 			require.NoError(t, envelope.ParseJSON(object.content, 2, new(struct{})))
 		}
 	}

@@ -1,0 +1,184 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"syscall"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// An ID is first stored as a proposal, which binds nobody. It becomes the store's identity only after the
+// configuration has it, so a node that has missed that epoch cannot give the store another one.
+
+const identityDirectory, proposalDirectory = "clusters", "proposals"
+
+// Identity says whose archive a store holds. Only a node that can read it uses the store.
+type Identity struct {
+	// ID is random, so that two directories at one path are told apart.
+	ID      topology.ArchiveID `json:"id"`
+	Cluster ids.ClusterID      `json:"cluster"`
+	// Epoch is that of the writer's configuration, or 0 if a build before version 4 wrote it.
+	Epoch ids.Epoch `json:"epoch,omitempty"`
+	// Ancestors holds the clusters whose log this one continues, oldest first.
+	Ancestors []topology.Ancestor `json:"ancestors,omitempty"`
+	// FormerAncestors is that of topology.Archive. Their objects are in another store.
+	FormerAncestors []topology.Ancestor `json:"former_ancestors,omitempty"`
+}
+
+type proposal struct {
+	ID topology.ArchiveID `json:"id"`
+}
+
+func getIdentityKey(cluster ids.ClusterID) string {
+	return path.Join(identityDirectory, string(cluster)+".json")
+}
+
+func getProposalKey(cluster ids.ClusterID) string {
+	return path.Join(proposalDirectory, string(cluster)+".json")
+}
+
+// Open reads the identity of a cluster's archive. It returns ErrNotFound if there is none.
+func Open(ctx context.Context, store Store, cluster ids.ClusterID) (*Archive, error) {
+	a := &Archive{store: store}
+	if err := readDocument(ctx, store, getIdentityKey(cluster), &a.Identity); err != nil {
+		return nil, err
+	}
+	if a.Cluster != cluster {
+		return nil, fmt.Errorf("%w: %s names cluster %s", ErrDamaged, getIdentityKey(cluster), a.Cluster)
+	}
+	return a, nil
+}
+
+// propose returns an archive with the ID of the store's identity, or else of its proposal, which is identity.ID unless it
+// has one. It writes the proposal twice, and so refuses a store that ignores the condition.
+func propose(ctx context.Context, store Store, identity Identity) (*Archive, error) {
+	if directory, isDirectory := store.(interface{ createRoot() error }); isDirectory {
+		if err := directory.createRoot(); err != nil {
+			return nil, err
+		}
+	}
+	a := &Archive{Identity: identity, store: store, isOwn: true, isProposed: true}
+	existing, err := Open(ctx, store, identity.Cluster)
+	if err == nil {
+		a.ID = existing.ID
+	} else if !errors.Is(err, ErrNotFound) {
+		return nil, err
+	}
+	if err := ignoreExisting(a.writeProposal(ctx)); err != nil {
+		return nil, err
+	}
+	if err := a.writeProposal(ctx); err == nil {
+		return nil, errors.New("the store overwrote an object although the request had If-None-Match; the archive needs conditional writes")
+	} else if !errors.Is(err, ErrExists) {
+		return nil, err
+	}
+	if existing == nil {
+		if a.ID, err = a.readProposal(ctx); err != nil {
+			return nil, err
+		}
+	}
+	a.fingerprint = a.readFingerprint()
+	return a, nil
+}
+
+func (a *Archive) writeProposal(ctx context.Context) error {
+	return writeVersionedDocument(ctx, a.store, getProposalKey(a.Cluster), proposalFormatVersion, proposal{a.ID})
+}
+
+func (a *Archive) readProposal(ctx context.Context) (topology.ArchiveID, error) {
+	var stored proposal
+	err := readDocument(ctx, a.store, getProposalKey(a.Cluster), &stored)
+	return stored.ID, err
+}
+
+func (a *Archive) writeIdentity(ctx context.Context) error {
+	return writeDocument(ctx, a.store, getIdentityKey(a.Cluster), a.Identity)
+}
+
+// Create proposes identity and confirms the result at once. It is for a caller without a cluster.
+func Create(ctx context.Context, store Store, identity Identity) (*Archive, error) {
+	proposed, err := propose(ctx, store, identity)
+	if err != nil {
+		return nil, err
+	}
+	return Reopen(ctx, store, proposed.Identity, proposed.fingerprint)
+}
+
+// Reopen opens the archive that a cluster has agreed on, or returns ErrWrongStore. fingerprint, which may
+// be empty, is the GetFingerprint of an earlier result.
+func Reopen(ctx context.Context, store Store, identity Identity, fingerprint string) (*Archive, error) {
+	a := &Archive{Identity: identity, store: store, isOwn: true, fingerprint: fingerprint}
+	if err := a.CheckIdentity(ctx); err != nil {
+		return nil, err
+	}
+	a.fingerprint = a.readFingerprint()
+	return a, nil
+}
+
+// GetFingerprint identifies this archive and the store in which it was found.
+func (a *Archive) GetFingerprint() string { return a.fingerprint }
+
+func (a *Archive) readFingerprint() string {
+	if location := a.store.GetFingerprint(); location != "" {
+		return string(a.ID) + " " + location
+	}
+	return ""
+}
+
+// CheckWritePermission writes the identity or the proposal again, which changes nothing. It returns only a denial, and no other failure.
+func (a *Archive) CheckWritePermission(ctx context.Context, timeout time.Duration) error {
+	write := a.writeIdentity
+	if a.isProposed {
+		write = a.writeProposal
+	}
+	_, err := callWithTimeout(ctx, timeout, func(ctx context.Context) (struct{}, error) { return struct{}{}, write(ctx) })
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	return nil
+}
+
+// CheckIdentity fails unless the store holds this archive, whose ID the configuration must have. It writes a missing
+// identity if the store is the one that had it, or has its proposal or other objects of the cluster.
+func (a *Archive) CheckIdentity(ctx context.Context) error {
+	isKnownStore := a.fingerprint != "" && a.fingerprint == a.readFingerprint()
+	current, cause := Open(ctx, a.store, a.Cluster)
+	if cause == nil && current.ID != a.ID {
+		// A node that still knows an earlier archive at this URL has written its identity after a deletion.
+		isOutdated := isKnownStore && current.Epoch != 0 && current.Epoch < a.Epoch
+		if isOutdated && a.store.Delete(ctx, getIdentityKey(a.Cluster)) == nil {
+			return a.writeIdentity(ctx)
+		}
+		return fmt.Errorf("%w: its identity is %s, expected %s", ErrWrongStore, current.ID, a.ID)
+	} else if !isUnreadable(cause) {
+		return cause
+	}
+	if !isKnownStore {
+		if isOurs, err := a.hasOwnObjects(ctx); err != nil {
+			return err
+		} else if !isOurs { // The cause is not wrapped, or it would pass for absent log.
+			return fmt.Errorf("%w: %s", ErrWrongStore, cause.Error())
+		}
+	}
+	if !errors.Is(cause, ErrNotFound) {
+		return nil // An object is never overwritten, and readers manage without this one.
+	}
+	return ignoreExisting(a.writeIdentity(ctx))
+}
+
+func (a *Archive) hasOwnObjects(ctx context.Context) (bool, error) {
+	if entries, err := a.store.List(ctx, string(a.Cluster), "", 1); err != nil || len(entries) > 0 {
+		return err == nil, err
+	}
+	id, err := a.readProposal(ctx)
+	if isUnreadable(err) {
+		return false, nil
+	}
+	return id == a.ID, err
+}
