@@ -49,6 +49,7 @@ has the current figures.
 | [lost-storage](lost-storage.md) | How does a node notice storage that is gone, foreign or unreadable? |
 | [remembered-damage](remembered-damage.md) | How does known damage outlast a restart, and how is a segment replaced? |
 | [archive](archive.md) | How is the log archived in parallel, without a hole or an overwrite, and how does the archive repair itself? |
+| [archive-facts](archive-facts.md) | Where are released log, suspected objects and the archive's ID recorded, so that no crash or full store loses them? |
 | [verify](verify.md) | How are replicas compared while the log moves, without delaying writes? |
 | **Witnesses** | |
 | [witness-decisions](witness-decisions.md) | Who decides a change, and how long does a failover take? |
@@ -229,6 +230,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A lost object before the archive's start offset was neither held nor recorded](bugs/bug-loss-before-archive-start.md)
 - [A loss of history was not recorded](bugs/bug-loss-is-not-recorded.md)
 - [A lost manifest turned gaps into damage, and a corrupt `node.json` stopped the start](bugs/bug-lost-metadata-files.md)
+- [A lost S3 response was reported as a second uploader](bugs/bug-lost-response-reports-second-uploader.md)
 - [Pending connections crashed a primary with a low file limit](bugs/bug-low-file-limit.md)
 - [A lowered record limit refused valid appends](bugs/bug-lowered-record-limit.md)
 - [A bad sector was never repaired, and kept the node from starting](bugs/bug-medium-error.md)
@@ -273,6 +275,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A promotion without a fence missed commits of the log](bugs/bug-promotion-within-restored-file.md)
 - [Without witnesses, a past stall made writes depend on an async standby](bugs/bug-proposal-without-witnesses.md)
 - [The protocol changed without its version](bugs/bug-protocol-changed-without-its-version.md)
+- [A proxy that changes Accept-Encoding broke every S3 request](bugs/bug-proxy-breaks-s3-signature.md)
 - [A node whose `log/` was on another file system could not start after an override](bugs/bug-quarantine-across-file-systems.md)
 - [A quarantine on another file system filled it, and the node could not start](bugs/bug-quarantine-fills-volume.md)
 - [A queue on a nearly full interface is taken for jitter (open)](bugs/bug-queue-is-taken-for-jitter.md)
@@ -403,7 +406,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Unit tests failed on a slow or paused machine](bugs/bug-unit-tests-depend-on-host-speed.md)
 - [A server without any proof could continue the log](bugs/bug-unproven-server-attaches.md)
 - [An unreadable gap record was a permanent loss](bugs/bug-unreadable-gap-record.md)
-- [A gap that the store has not recorded is not told from a loss (open)](bugs/bug-unrecorded-gap.md)
+- [A gap that the store has not recorded was not told from a loss](bugs/bug-unrecorded-gap.md)
 - [An upgrade dropped a hold that was in the archive](bugs/bug-upgrade-drops-an-archived-hold.md)
 - [A node that is upgraded on a full volume serves no read (open)](bugs/bug-upgrade-on-a-full-volume-serves-no-read.md)
 - [After the upgrade, a returning site undid an override of 12a52cf](bugs/bug-upgrade-undoes-an-override.md)

@@ -1,5 +1,7 @@
 # The archive
 
+[archive-facts](archive-facts.md) replaces what this says of releases, of creating the identity, and of the hold of suspects.
+
 Birchmoor writes 3.5 TB a day, so weeks of history fit on no node, and a standby that was away forced a choice between pinning log and stranding it.
 
 ## Where the archive ends

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -156,17 +155,16 @@ func newArchiveReleaseCommand() *cobra.Command {
 when the store is down or full, and the archive's hold is filling the disks, or to
 accept the loss of objects that no node can upload again.
 
-What the nodes still have when the store returns is uploaded. The rest is recorded as
-a gap, across which nothing can be restored: take a new base backup.`,
+The plan names the log that is given up, and any later loss is reported. What the nodes
+still have when the store returns is uploaded. The rest is recorded as a gap, across
+which nothing can be restored: take a new base backup.`,
 		Args: cobra.NoArgs,
 	}
 	return defineChange(command, func([]string) (change topology.Change, err error) {
 		err = runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 			status, err := client.GetStatus(command.Context())
-			if err == nil && status.MinSavedOffset == 0 {
-				return errors.New("no reachable node has a saved record")
-			} else if err == nil {
-				change = topology.Change{Kind: topology.KindSkipArchive, Offset: status.MinSavedOffset, Lost: status.ListArchiveLosses()}
+			if err == nil {
+				change, err = status.MakeArchiveRelease()
 			}
 			return err
 		})(command, nil)
@@ -202,6 +200,10 @@ func writeArchiveCheck(output io.Writer, check *admin.ArchiveVerification) {
 			state = "was NOT CHECKED"
 		}
 		fmt.Fprintf(output, "The archive %s between offsets %d and %d: %s\n", state, problem.First, problem.End, sanitizeText(problem.Reason))
+	}
+	if check.IsHoldPending {
+		fmt.Fprintf(output, "WARNING: %s could not have a hold of that log committed, so the nodes may release their copies; "+
+			"run 'epochlog check', and then verify again.\n", check.Node)
 	}
 	if check.Error != "" {
 		fmt.Fprintf(output, "The archive was NOT CHECKED: %s\n", sanitizeText(check.Error))

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"syscall"
 	"time"
@@ -18,6 +19,8 @@ import (
 const (
 	// suspectCheckTimeout bounds the wait of VerifyArchive for the uploader, which may not exist.
 	suspectCheckTimeout = 5 * time.Second
+	// suspectHoldTimeout bounds the wait of a failed read for the primary and the witnesses, which may be out of reach.
+	suspectHoldTimeout  = time.Second
 	suspectPollInterval = 20 * time.Millisecond
 )
 
@@ -51,33 +54,38 @@ func (r *Replica) GetArchiveView() archiver.View {
 	return queryReplica(r, func(time.Time) archiver.View { return r.core.GetArchiveView() })
 }
 
-// ReportArchiveRead implements reads.Replica.
+// ReportArchiveRead implements reads.Replica. The reader learns of a bad object after the configuration holds its log.
 func (r *Replica) ReportArchiveRead(err error) {
 	r.post(func(now time.Time) { r.core.GetArchiver().HandleRead(now, err) })
+	if _, isUnreadable := errors.AsType[*archive.UnreadableError](err); isUnreadable {
+		r.waitForArchiver(r.host.lifetime, suspectHoldTimeout, (*archiver.Worker).HasUnheldSuspects)
+	}
 }
 
 // VerifyArchive rereads the archive from an offset on, for about duration. A refusal is a *wire.Error.
 func (r *Replica) VerifyArchive(ctx context.Context, from ids.Offset, duration time.Duration) (wire.ArchiveCheck, error) {
-	log := r.GetArchiveView().Log
-	if log == nil {
+	view := r.GetArchiveView()
+	if view.Log == nil {
 		return wire.ArchiveCheck{}, wire.NewError(wire.CodeUnavailable, "%s has no access to an archive", r.host.process.Name)
 	}
 	deadline := time.Now().Add(duration)
-	check, err := log.Verify(ctx, r.disk.Archive.Source, from, func() bool { return time.Now().After(deadline) })
-	if r.waitForSuspectChecks(ctx); err != nil {
+	check, err := view.Log.WithRelease(view.Release).Verify(ctx, r.disk.Archive.Source, from, func() bool { return time.Now().After(deadline) })
+	r.waitForArchiver(ctx, suspectCheckTimeout, (*archiver.Worker).HasSuspects) // The operator acts on the result.
+	if err != nil {
 		return check, wire.NewError(wire.CodeUnavailable, "%s cannot read the archive: %v", r.host.process.Name, err)
 	}
+	check.IsHoldPending = len(check.Problems) > 0 && queryReplica(r, func(time.Time) bool { return r.core.GetArchiver().HasUnheldSuspects() })
 	if len(check.Problems) == 0 && from == 0 {
 		r.ReportArchiveRead(nil)
 	}
 	return check, nil
 }
 
-// waitForSuspectChecks makes the nodes hold the log of a damaged object before the operator acts on the result.
-func (r *Replica) waitForSuspectChecks(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, suspectCheckTimeout)
+// waitForArchiver returns once isPending is false, or after timeout.
+func (r *Replica) waitForArchiver(ctx context.Context, timeout time.Duration, isPending func(*archiver.Worker) bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for ctx.Err() == nil && queryReplica(r, func(time.Time) bool { return r.core.GetArchiver().HasSuspects() }) {
+	for ctx.Err() == nil && queryReplica(r, func(time.Time) bool { return isPending(r.core.GetArchiver()) }) {
 		time.Sleep(suspectPollInterval)
 	}
 }

@@ -1,5 +1,7 @@
 # An overridden primary replaced a deleted archive identity
 
+Replaced by [archive-facts](../archive-facts.md), which also fixes what this entry leaves open.
+
 - **Found by:** the simulator, seed 56000800 of `TestRandomFaultsWithAnArchive`.
 - **Symptom:** every node refused the store with "its identity is X, expected Y". Uploads stopped, and the nodes held the log. No record was lost.
 - **Cause:** the primary was cut off with its commit set before the archive's identity was agreed. An override replaced it, the new cluster began to archive, and `clusters/CLUSTER.json` was deleted.

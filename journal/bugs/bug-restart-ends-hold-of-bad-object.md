@@ -1,5 +1,7 @@
 # A restart or a lost link ended the hold of a bad archived object
 
+Replaced by [archive-facts](../archive-facts.md), which also fixes what this entry leaves open.
+
 - **Found by:** a model reading the code, and then two simulator scenarios.
 - **Symptom:** the nodes released the last intact copy of a segment whose object was known to be damaged, or whose read had stalled.
 - **Cause:** that knowledge was only in memory. A restart of every node lost a stall, a failure whose marker a full store had refused, and the hold of a bad object before `Archive.StartOffset`.

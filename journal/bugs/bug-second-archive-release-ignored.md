@@ -1,5 +1,7 @@
 # A second `archive release` on an idle log had no effect
 
+Replaced by [archive-facts](../archive-facts.md), which also fixes what this entry leaves open.
+
 - **Found by:** a model tester of the operator's tools.
 - **Symptom:** it exited 0, and `check` stayed critical.
 - **Cause:** a release was only an offset, which had not grown.

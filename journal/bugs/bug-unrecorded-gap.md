@@ -1,4 +1,6 @@
-# A gap that the store has not recorded is not told from a loss (open)
+# A gap that the store has not recorded is not told from a loss
+
+Replaced by [archive-facts](../archive-facts.md), which also fixes what this entry leaves open.
 
 - **Found by:** three model testers of [the fix for a store that refuses writes](bug-failing-writes-hide-deleted-object.md).
 - **Symptom:** while writes fail, released log and log before a new archive's start are reported as missing objects. Once writes succeed, an object that was deleted after the release is recorded as a gap too,

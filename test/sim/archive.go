@@ -17,6 +17,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
@@ -64,6 +65,7 @@ var archiveFaultActions = []action{
 	}},
 	{"store loses its metadata", (*simulation).deleteMetadata},
 	{"long absence", func(s *simulation) { s.crashHost(s.drawNode(), (*host).cutPower) }},
+	{"release in an outage of the store", (*simulation).releaseInOutage},
 }
 
 // drawArchive adds an archive to the parameters of a seed.
@@ -98,6 +100,19 @@ func (s *simulation) startStore() {
 
 func (s *simulation) failStore(fault error, duration time.Duration) {
 	s.store.fault, s.store.faultyUntil, s.store.faultMask = fault, s.now+duration, drawElement[uint32](s.random, 0, 0, 3)
+}
+
+func (s *simulation) releaseInOutage() {
+	duration := s.drawFaultDuration()
+	s.failStore(drawElement(s.random, errors.New("connection refused"), archive.ErrFull), 2*duration)
+	s.schedule(duration, func() {
+		if n := s.getPrimaryHost().getNode(); n != nil && n.isPrimary && !s.isHealed {
+			if status, witness := n.getStatus().Primary.Archive, s.drawRunningWitness(); status != nil && witness != nil {
+				s.count("operator released the archive's hold")
+				s.submitChange(witness, makeArchiveRelease(status))
+			}
+		}
+	})
 }
 
 // deleteMetadata spares the gaps, and a store that would then be empty like an unmounted one.
@@ -277,8 +292,13 @@ func (s *simulation) releaseArchiveHold() {
 	}
 	if status := n.getStatus().Primary.Archive; status != nil && (status.Extent != nil && isLost(status.Extent.Missing) || s.hasLostDisk && strings.Contains(status.Failure.Message, "log is damaged")) {
 		s.count("operator released the archive's hold")
-		s.submitChange(s.drawRunningWitness(), topology.Change{Kind: topology.KindSkipArchive, Offset: n.saved.getEnd().Offset})
+		s.submitChange(s.drawRunningWitness(), makeArchiveRelease(status))
 	}
+}
+
+// makeArchiveRelease returns the change of `archive release`.
+func makeArchiveRelease(status *wire.ArchiveStatus) topology.Change {
+	return topology.Change{Kind: topology.KindSkipArchive, Offset: status.Release.Offset, Lost: status.Release.Ranges}
 }
 
 // findUnfinishedArchiveWork requires that a reader without a cluster gets the saved log, to its last record.
@@ -308,10 +328,18 @@ func (s *simulation) findUnfinishedArchiveWork() string {
 	if missing := claim.GetRanges().Subtract(readable); missing.GetFirst() != snapshot.Last.End {
 		return fmt.Sprintf("the archive lacks %+v", missing[0])
 	}
+	var released ids.RangeSet
+	for _, e := range s.epochs {
+		released = released.Union(e.configuration.Archive.Released)
+	}
 	for _, gap := range claim.Gaps {
-		if gap.To.Offset > s.findHighestStartOffset() {
-			s.fail(checkArchive, "the archive recorded a gap up to %+v, which nobody gave up", gap.To)
+		unreleased := ids.NewRangeSet(ids.Range{First: gap.From, End: gap.To}).Subtract(released).SelectRecords()
+		if gap.To.Offset > s.findHighestStartOffset() || len(unreleased) > 0 {
+			s.fail(checkArchive, "the archive recorded a gap from %+v to %+v, but only %+v was given up", gap.From, gap.To, released)
 		}
+	}
+	if agreed := s.getNewest().Archive; len(agreed.Released)+len(agreed.Suspected) > 0 {
+		return fmt.Sprintf("the archive's Released is %+v, and its Suspected %+v", agreed.Released, agreed.Suspected)
 	}
 	for _, run := range readable {
 		s.checkArchivedRun(t, snapshot, run)

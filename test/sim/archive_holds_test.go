@@ -234,7 +234,7 @@ func (c *scenario) archiveOlderLog() archive.Segment {
 	c.setPolicy("archive_url", archiveURL)
 	c.waitFor("the archive claims the old log", func() bool {
 		status := c.getArchiveStatus()
-		return status != nil && status.Extent != nil && status.Extent.Ranges.GetFirst().Position == 0 && status.Extent.ReleasedOffset > 0
+		return status != nil && status.Extent != nil && status.Extent.Ranges.GetFirst().Position == 0 && len(c.getNewest().Archive.Released) == 0
 	})
 	c.runFor(3 * time.Second)
 	segment := c.findObject(16 << 10)
@@ -298,8 +298,9 @@ func TestSecondLossOfAReleasedObjectIsRecorded(t *testing.T) {
 					release.Offset = c.findObject(c.getArchiveStatus().Extent.End.Position - 1).End.Offset
 				}
 				c.commitChange(release)
-				c.require((len(c.getNewest().Archive.Released) == 0) == raisesStartOffset, "Archive.Released is %+v", c.getNewest().Archive.Released)
-				c.waitFor("the gap is recorded", func() bool { return c.getArchiveStatus().Extent.Gap != nil })
+				c.waitFor("the gap is recorded", func() bool {
+					return c.getArchiveStatus().Extent.Gap != nil && len(c.getNewest().Archive.Released) == 0
+				})
 				c.flipObjectBit(segment.Key)
 				c.waitFor("the restoration is recorded", func() bool { return len(c.getNewest().GetLostRanges()) == 0 })
 				loseObject()

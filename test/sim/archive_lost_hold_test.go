@@ -8,16 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
-const lostHoldIssue = "A crash or an override can drop the hold of a bad archived object"
-
-// reportDamagedObject damages the object of a segment that only n6 has, stops the hosts in stopped, and makes sync1 report a failed read. It returns when the
-// first node starts to store a ledger with that report. The store is full, so it accepts neither a suspect marker nor a replacement.
+// reportDamagedObject damages the object of a segment that only n6 has, stops the hosts in stopped, and makes sync1 report a failed read. It returns when
+// sync1 answers its reader. The store is full, so it accepts neither a suspect marker nor a replacement.
 func (c *scenario) reportDamagedObject(stopped ...*host) archive.Segment {
 	c.archiveOlderLog()
 	position := ids.Position(c.writeHistory(32<<10)) + 1
@@ -29,11 +26,9 @@ func (c *scenario) reportDamagedObject(stopped ...*host) archive.Segment {
 	c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
 	applyToEach(stopped, (*host).cutPower)
 	c.requireFailedRead(c.sync1, segment)
-	hasReportInLedger := func(h *host) bool {
-		n := h.getNode()
-		return n != nil && len(n.core.GetIdentity().Retention.Ledger.GetSuspectedLog().Intersect(ids.NewRangeSet(segment.GetRange()))) > 0
-	}
-	c.waitFor("a ledger lists the object as damaged", func() bool { return slices.ContainsFunc(c.listHosts(kindNode), hasReportInLedger) })
+	failedAt := c.now
+	c.waitFor("sync1 answers its reader", func() bool { return !c.sync1.getNode().core.GetArchiver().HasUnheldSuspects() })
+	c.require(c.now-failedAt < time.Second, "the hold took %v, expected less than the 1 s for which a reader waits", c.now-failedAt)
 	return segment
 }
 
@@ -55,7 +50,8 @@ func TestHoldOfABadObjectSurvivesACrashOfEveryNodeJustAfterItsReport(t *testing.
 	runScenario(t, giveWindowOf512KiB, func(c *scenario) {
 		segment := c.reportDamagedObject()
 		c.restartEveryNode()
-		knownbug.ExpectFailure(t, lostHoldIssue, "released the last intact copy", c.checkReplacementBeforeRelease(segment))
+		err := c.checkReplacementBeforeRelease(segment)
+		c.require(err == nil, "%v", err)
 	})
 }
 
@@ -63,7 +59,7 @@ func TestHoldOfABadObjectSurvivesACrashOfEveryNodeJustAfterItsReport(t *testing.
 // which the hosts in stopped are down. It returns the result of checkReplacementBeforeRelease.
 func (c *scenario) overrideAfterReport(stopped ...*host) error {
 	segment := c.reportDamagedObject(stopped...)
-	c.runFor(2 * time.Second) // Each running node stores the ledger.
+	c.runFor(2 * time.Second)
 	commitSet := []*host{c.n1, c.sync1, c.sync2}
 	applyToEach(commitSet, (*host).cutPower)
 	applyToEach(stopped, (*host).startProcess)
@@ -82,7 +78,8 @@ func TestHoldOfABadObjectSurvivesAnOverrideToAnAsyncStandby(t *testing.T) {
 
 func TestHoldOfABadObjectSurvivesAnOverrideToAStandbyThatMissedItsReport(t *testing.T) {
 	runScenario(t, giveWindowOf512KiB, func(c *scenario) {
-		knownbug.ExpectFailure(t, lostHoldIssue, "released the last intact copy", c.overrideAfterReport(c.n4, c.n5, c.n6))
+		err := c.overrideAfterReport(c.n4, c.n5, c.n6)
+		c.require(err == nil, "%v", err)
 	})
 }
 
@@ -167,7 +164,7 @@ func TestDamagedSegmentIsHeldForTheArchiveWhileItsIntactCopiesAreUnreachable(t *
 							c.commitChange(topology.Change{Kind: topology.KindRemoveStandby, Name: h.Name, AllowHistoryLoss: true})
 						}
 					default:
-						c.commitChange(topology.Change{Kind: topology.KindSkipArchive, Offset: n.saved.getEnd().Offset})
+						c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
 					}
 					c.waitFor("the archive's hold has ended", func() bool { return c.getArchiveStatus().HeldBytes < 48<<10 })
 					if remedy != "archive release" || !hasOverride { // Otherwise the members without an account still hold all log.

@@ -29,7 +29,7 @@ func giveWindowOf512KiB(p *parameters) {
 	p.ownWindows, p.policy.Archive.Interval = []topology.HistoryWindow{{Bytes: 512 << 10}}, time.Second
 }
 
-// A full store takes no suspect marker, so only the ledger records the failed read.
+// A full store takes no suspect marker, so only the configuration records the failed read.
 func TestLastCopyOfABadObjectIsHeldAcrossARestartOfEveryNode(t *testing.T) {
 	for name, test := range map[string]struct{ precedesStartOffset, hasOverride bool }{
 		"before StartOffset": {precedesStartOffset: true}, "after StartOffset": {}, "after an override": {hasOverride: true},

@@ -89,13 +89,25 @@ func Start(t testing.TB) *Server {
 	return s
 }
 
-func (s *Server) createBucket(ctx context.Context) (err error) {
-	client := s3.New(s3.Options{
+func (s *Server) newClient() *s3.Client {
+	return s3.New(s3.Options{
 		BaseEndpoint: &s.DirectEndpoint, Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1, HTTPClient: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}},
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: accessKeyID, SecretAccessKey: secretAccessKey}, nil
 		}),
 	})
+}
+
+// DeleteObject bypasses the proxy.
+func (s *Server) DeleteObject(t testing.TB, key string) {
+	t.Helper()
+	if _, err := s.newClient().DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(Bucket), Key: &key}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (s *Server) createBucket(ctx context.Context) (err error) {
+	client := s.newClient()
 	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		_, _ = client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(Bucket)}) // The write shows whether it exists.
 		if _, err = client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(Bucket), Key: new("ready"), Body: strings.NewReader("ready")}); err == nil {

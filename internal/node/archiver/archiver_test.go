@@ -46,7 +46,7 @@ func newFixture() *fixture {
 	for index := range f.Configuration.Members {
 		f.Members = append(f.Members, Member{Member: &f.Configuration.Members[index], Report: wire.ArchiveReport{ID: "store"}, Stored: ids.NewSuffix(ids.Point{})})
 	}
-	f.Coordinator = NewCoordinator(f.now, NewWorker(slog.New(slog.DiscardHandler)))
+	f.Coordinator = NewCoordinator(f.now, NewWorker(slog.New(slog.DiscardHandler)), f.Configuration)
 	return f
 }
 

@@ -12,6 +12,7 @@ import (
 type Log interface {
 	GetState() wal.State
 	FindSegmentStart(position ids.Position) ids.Point
+	FindReleaseLimit(offset ids.Offset) ids.Position
 	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
 }
 

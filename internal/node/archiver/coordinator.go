@@ -93,6 +93,11 @@ type Coordinator struct {
 	// extent is nil while it is unknown. Until isExtentCurrent, it is from an earlier term.
 	extent          *wire.ArchiveExtent
 	isExtentCurrent bool
+	// reportedExtent is extent without the releases that its uploader had not learned of.
+	reportedExtent *wire.ArchiveExtent
+	// released is the last Archive.Released, which was first seen at releasedAt.
+	released   ids.RangeSet
+	releasedAt time.Time
 	// extentEpoch is the latest epoch whose windows an uploader has applied to extent.
 	extentEpoch ids.Epoch
 	// uploader is 0 if there is none.
@@ -115,11 +120,23 @@ type penalty struct {
 	duration time.Duration
 }
 
-// NewCoordinator starts from what the primary's own worker has heard.
-func NewCoordinator(now time.Time, own *Worker) *Coordinator {
-	c := &Coordinator{logger: own.logger, generation: own.report.Generation, startedAt: now, extent: own.GetExtent(), penalties: map[ids.MemberID]penalty{}}
-	c.InheritSuspects(now, *cmp.Or(own.order.Stalled, new(ids.RangeSet)))
+// NewCoordinator starts from configuration, and from what the primary's own worker has heard.
+func NewCoordinator(now time.Time, own *Worker, configuration *topology.Configuration) *Coordinator {
+	c := &Coordinator{
+		logger: own.logger, generation: own.report.Generation, startedAt: now,
+		extent: own.GetExtent(), penalties: map[ids.MemberID]penalty{},
+	}
+	c.followConfiguration(now, configuration)
+	c.addRecheck(now, configuration.Archive.Suspected)
 	return c
+}
+
+// getCurrentExtent returns an empty one until an uploader of this term has reported.
+func (c *Coordinator) getCurrentExtent() *wire.ArchiveExtent {
+	if !c.isExtentCurrent {
+		return new(wire.ArchiveExtent)
+	}
+	return c.extent
 }
 
 // GetGeneration returns that of its topology.Archive.
@@ -127,17 +144,13 @@ func (c *Coordinator) GetGeneration() ids.Epoch { return c.generation }
 
 // Update takes the uploader's results, and replaces it if another node is better. It requires an agreed archive.
 func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
-	var currentExtent *wire.ArchiveExtent
-	if c.isExtentCurrent {
-		currentExtent = c.extent
-	}
-	reporters := slices.DeleteFunc(slices.Clone(cluster.Members), func(m Member) bool { return m.Report.Generation != c.generation })
-	startOffset := cluster.Configuration.Archive.StartOffset
-	c.releaseOrphans(startOffset, c.failure.Fault != "" && c.extent != nil && c.extent.ReleasedOffset < startOffset)
-	c.updateSuspects(now, reporters, currentExtent)
+	c.followConfiguration(now, cluster.Configuration)
 	if index := slices.IndexFunc(cluster.Members, func(m Member) bool { return m.ID == c.uploader }); index >= 0 {
 		c.observeUploader(now, &cluster.Members[index].Report)
 	}
+	c.extent = c.extent.ApplyRelease(now, cluster.Configuration.Archive.GetRelease())
+	reporters := slices.DeleteFunc(slices.Clone(cluster.Members), func(m Member) bool { return m.Report.Generation != c.generation })
+	c.updateSuspects(now, reporters, cluster.Plan, c.getCurrentExtent())
 	candidates := slices.DeleteFunc(cluster.listCandidates(), func(m Member) bool { return m.Report.ID != cluster.Configuration.Archive.ID })
 	if !slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == c.uploader }) {
 		c.uploader = 0
@@ -159,10 +172,10 @@ func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
 
 // MakeOrder returns the order for member.
 func (c *Coordinator) MakeOrder(cluster *Cluster, member ids.MemberID) wire.ArchiveOrder {
-	order := wire.ArchiveOrder{Generation: c.generation, Extent: c.extent, Stalled: c.stalled}
+	order := wire.ArchiveOrder{Generation: c.generation, Extent: c.extent, Held: c.held}
 	if member == c.uploader {
 		order.Assignment, order.KeepFrom, order.Epoch = c.getAssignment(), cluster.getKeepFrom(), cluster.Configuration.Epoch
-		order.Suspects = c.ordered
+		order.Suspects, order.Recheck = c.ordered, c.recheck
 	}
 	return order
 }
@@ -175,7 +188,7 @@ func (c *Coordinator) observeUploader(now time.Time, report *wire.ArchiveReport)
 	}
 	previous := c.failure
 	if extent := report.Extent; extent != nil {
-		if c.extentEpoch = max(c.extentEpoch, report.Epoch); extent != c.extent {
+		if c.extentEpoch = max(c.extentEpoch, report.Epoch); extent != c.reportedExtent {
 			c.acceptExtent(now, extent)
 		}
 	}
@@ -197,7 +210,7 @@ func (c *Coordinator) acceptExtent(now time.Time, extent *wire.ArchiveExtent) {
 	if c.isExtentCurrent && extent.End.Position > c.extent.End.Position && now.Sub(c.electedAt) > c.penalties[c.uploader].duration {
 		delete(c.penalties, c.uploader)
 	}
-	c.extent, c.isExtentCurrent, c.progressedAt, c.failure = extent, true, now, wire.ArchiveFailure{}
+	c.extent, c.reportedExtent, c.isExtentCurrent, c.progressedAt, c.failure = extent, extent, true, now, wire.ArchiveFailure{}
 }
 
 // recordFailure ends the assignment, which has cost lostTime. An outage adds no penalty, since it says nothing about the node.
@@ -242,15 +255,31 @@ func countIf(condition bool) int64 {
 	return 0
 }
 
-// FindConfirmation starts the archive with the policy's window and the log that was held for it meanwhile, unless it has inherited older log.
+// FindChange returns the change that brings the configuration's facts about the archive up to date.
+func (c *Coordinator) FindChange(now time.Time, cluster *Cluster) (topology.Change, bool) {
+	archive := &cluster.Configuration.Archive
+	if archive.ID == "" {
+		return c.findConfirmation(now, cluster)
+	}
+	c.followConfiguration(now, cluster.Configuration)
+	if change, isFound := c.findSuspectChange(now, cluster.Plan, c.getCurrentExtent()); isFound {
+		return change, true
+	}
+	return c.findSettlement(now, archive)
+}
+
+// findConfirmation starts the archive with the policy's window and the log that was held for it meanwhile, unless it has inherited older log.
 // Every node copies and holds what the archive lacks from there on, so no longer window may count.
-func (c *Coordinator) FindConfirmation(now time.Time, cluster *Cluster) (topology.Change, bool) {
+func (c *Coordinator) findConfirmation(now time.Time, cluster *Cluster) (topology.Change, bool) {
 	configuration := cluster.Configuration
 	id, nodeCount := c.chooseStore(now, cluster)
 	change := topology.Change{Kind: topology.KindConfirmArchive, Value: string(id), Reason: fmt.Sprintf("%d of %d nodes reach it", nodeCount, len(configuration.Members))}
 	if len(configuration.Archive.Ancestors) == 0 {
 		window := retention.Claim{cluster.Plan.Find(cluster.Members[0].ID).Windows[0]}
 		change.Offset = min(window.Select(cluster.Plan.Owed).GetFirst().Offset, max(cluster.findFirstHeldOffset(), cluster.Log.GetState().First.Offset))
+	}
+	if start := max(change.Offset, configuration.Archive.StartOffset); start > 0 {
+		change.Lost = ids.NewRangeSet(ids.Range{End: cluster.Log.FindSegmentStart(cluster.Log.FindReleaseLimit(start))})
 	}
 	return change, nodeCount > 0
 }
@@ -274,21 +303,15 @@ func (c *Coordinator) chooseStore(now time.Time, cluster *Cluster) (id topology.
 // An object that any node has failed to read is no copy until the uploader has checked it.
 func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last *wire.Account) retention.Holder {
 	holder := c.describeExtent(configuration, last)
-	holder.Writers, holder.Uploader, holder.Stalled = c.writers, c.uploader, *cmp.Or(c.stalled, new(ids.RangeSet))
-	for _, suspect := range c.suspects {
-		if !c.isExtentCurrent || !slices.Contains(c.extent.Checked, suspect) {
-			holder.Suspected = holder.Suspected.Union(ids.NewRangeSet(suspect.Range))
-		}
+	holder.Writers, holder.Uploader, holder.Stalled = c.writers, c.uploader, c.listDoubtfulLog()
+	unreadable := holder.Has.Intersect(c.listFailedReads(c.getCurrentExtent()))
+	holder.Has, holder.Pending = holder.Has.Subtract(unreadable), holder.Pending.Union(unreadable)
+	if c.extent != nil {
+		unreadable = unreadable.Union(c.extent.GetUnreadable())
 	}
-	suspected := holder.Has.Intersect(holder.Suspected)
-	holder.Has, holder.Pending = holder.Has.Subtract(suspected), holder.Pending.Union(suspected)
-	holder.Suspected = holder.Suspected.Union(holder.Stalled)
-	// Until the gaps before StartOffset are recorded, a hole there may be log that was given up.
-	if extent, startOffset := c.extent, configuration.Archive.StartOffset; extent != nil && extent.ReleasedOffset >= startOffset {
-		unreadable := extent.Missing.Union(extent.Damaged).Union(extent.Cold).Union(extent.Unchecked).Union(suspected)
-		holder.EarlyUnreadable = slices.DeleteFunc(slices.Clone(unreadable), func(r ids.Range) bool { return r.First.Offset >= startOffset })
-		holder.Suspected = holder.Suspected.Union(holder.EarlyUnreadable)
-	}
+	archive := &configuration.Archive
+	isLate := func(r ids.Range) bool { return r.First.Offset >= archive.StartOffset }
+	holder.EarlyUnreadable = slices.DeleteFunc(unreadable.Subtract(archive.Released), isLate)
 	return holder
 }
 
@@ -304,7 +327,7 @@ func (c *Coordinator) describeExtent(configuration *topology.Configuration, last
 	if !c.isExtentCurrent {
 		if last != nil && !last.IsUnknown && last.Archive == holder.Archive {
 			holder.Account, holder.Contact = *last, retention.Silent
-			holder.Damaged = nil // InheritSuspects has taken it.
+			holder.Damaged = nil // MigrateSuspects has taken it.
 			holder.IsLastObjectUnread = cmp.Or(extent, new(wire.ArchiveExtent)).End.Position < last.End
 		}
 		return holder
@@ -324,6 +347,7 @@ func (c *Coordinator) describeExtent(configuration *topology.Configuration, last
 // GetStatus leaves out Lag and HeldBytes.
 func (c *Coordinator) GetStatus(now time.Time, cluster *Cluster) *wire.ArchiveStatus {
 	status := &wire.ArchiveStatus{Extent: c.extent, Failure: c.failure, HasSecondUploader: !c.duplicatedAt.IsZero() && now.Sub(c.duplicatedAt) < incidentMemory}
+	status.Release, status.OmittedLossCount = c.DescribeRelease(cluster, cluster.Saved)
 	if uploader := cluster.Configuration.FindMember(c.uploader); uploader != nil {
 		status.Uploader = uploader.Name
 	} else if len(cluster.listCandidates()) == 0 {

@@ -18,8 +18,12 @@ import (
 // maxStagingCount lets one segment be read while the previous one is on its way.
 const maxStagingCount = 2
 
-// maxSuspectCount bounds a report. Further failed reads reach the uploader through their markers in the store.
-const maxSuspectCount = 128
+const (
+	// maxSuspectCount bounds a report. Further failed reads are merged into one range.
+	maxSuspectCount = 128
+	// suspectQueueLength bounds the failed reads between two calls of TakeJobs.
+	suspectQueueLength = 1024
+)
 
 // Job is work that waits for the store. The host calls Run on any goroutine, and then Complete as an event of the Worker.
 type Job struct {
@@ -61,7 +65,7 @@ type Worker struct {
 
 // NewWorker returns a Worker for a node that has no configuration yet.
 func NewWorker(logger *slog.Logger) *Worker {
-	return &Worker{logger: logger, suspects: make(chan ids.Range, maxSuspectCount)}
+	return &Worker{logger: logger, suspects: make(chan ids.Range, suspectQueueLength)}
 }
 
 // Reconfigure returns the Worker for next. previous may be nil.
@@ -105,23 +109,44 @@ func (w *Worker) HandleRead(now time.Time, err error) {
 	w.report.Read, w.readFailedAt = describeFailure(err), now
 }
 
-// HasSuspects reports whether a read has failed that the primary may not know of.
+// HasSuspects reports whether a read has failed whose object the uploader has yet to check, or whose hold is not committed.
 func (w *Worker) HasSuspects() bool { return len(w.suspects)+len(w.report.Suspects.GetList()) > 0 }
+
+// HasUnheldSuspects reports whether a read has failed whose log a new primary might let the nodes release.
+func (w *Worker) HasUnheldSuspects() bool {
+	return len(w.suspects) > 0 || slices.ContainsFunc(w.report.Suspects.GetList(), func(s wire.ArchiveSuspect) bool { return !w.isHeld(s) })
+}
+
+func (w *Worker) isHeld(suspect wire.ArchiveSuspect) bool {
+	return slices.Contains(w.order.Held.GetList(), suspect)
+}
 
 // updateSuspects omits objects that are known to be unreadable, or each retry of a reader would cost a check.
 func (w *Worker) updateSuspects(now time.Time) {
-	extent, previous := cmp.Or(w.order.Extent, new(wire.ArchiveExtent)), w.report.Suspects.GetList()
-	suspects := slices.DeleteFunc(slices.Clone(previous), func(s wire.ArchiveSuspect) bool { return slices.Contains(extent.Checked, s) })
-	for len(w.suspects) > 0 && len(suspects) < maxSuspectCount {
-		failed := <-w.suspects
-		isKnown := len(ids.NewRangeSet(failed).Intersect(extent.Damaged.Union(extent.Cold))) > 0
-		if !isKnown && !slices.ContainsFunc(suspects, func(s wire.ArchiveSuspect) bool { return s.Range == failed }) {
-			suspects = append(suspects, wire.ArchiveSuspect{Range: failed, FoundAt: wire.Stamp(now.UnixNano())})
+	extent := cmp.Or(w.order.Extent, new(wire.ArchiveExtent))
+	suspects := slices.DeleteFunc(slices.Clone(w.report.Suspects.GetList()), func(s wire.ArchiveSuspect) bool {
+		return w.isHeld(s) && (s.IsMerged || slices.Contains(extent.Checked, s))
+	})
+	for range len(w.suspects) {
+		failed := wire.ArchiveSuspect{Range: <-w.suspects, FoundAt: wire.Stamp(now.UnixNano())}
+		log := ids.NewRangeSet(failed.Range)
+		isKnown := len(log.Intersect(extent.Damaged.Union(extent.Cold))) > 0
+		if isKnown || slices.ContainsFunc(suspects, func(s wire.ArchiveSuspect) bool { return s.Range == failed.Range }) {
+			continue
 		}
+		if len(suspects) >= maxSuspectCount {
+			if len(log) == 0 {
+				continue // It reports an absent object, which a listing finds too.
+			}
+			if index := slices.IndexFunc(suspects, func(s wire.ArchiveSuspect) bool { return s.IsMerged }); index >= 0 {
+				log = log.Union(ids.RangeSet{suspects[index].Range})
+				suspects = slices.Delete(suspects, index, index+1)
+			}
+			failed.Range, failed.IsMerged = ids.Range{First: log.GetFirst(), End: log.GetEnd()}, true
+		}
+		suspects = append(suspects, failed)
 	}
-	if !slices.Equal(suspects, previous) {
-		w.report.Suspects = &suspects
-	}
+	w.report.Suspects = replaceSuspects(w.report.Suspects, suspects)
 }
 
 // GetReport returns what the primary should know.
@@ -166,6 +191,8 @@ type View struct {
 	Extent *wire.ArchiveExtent
 	// TrimOffset hides the archived records before it.
 	TrimOffset ids.Offset
+	// Release is that of the configuration.
+	Release topology.ArchiveRelease
 }
 
 // GetView returns the branch that has terms. A node that is no confirmed member reads none.
@@ -173,7 +200,7 @@ func (w *Worker) GetView(configuration *topology.Configuration, nodeName string,
 	if configuration.Policy.Archive.URL == "" {
 		return View{}
 	}
-	view := View{Extent: w.order.Extent, TrimOffset: configuration.ForcedTrimOffset}
+	view := View{Extent: w.order.Extent, TrimOffset: configuration.ForcedTrimOffset, Release: configuration.Archive.GetRelease()}
 	if handle := w.getArchive(configuration); handle != nil && isMember && len(terms) > 0 {
 		view.Log = handle.GetLog(ids.DefaultLog, terms)
 	} else {
@@ -240,9 +267,7 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(), NodeTrimOffset: configuration.TrimOffset,
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
-	if w.order.Stalled != nil {
-		task.Stalled = *w.order.Stalled
-	}
+	task.ReleaseEpoch, task.Recheck = configuration.Archive.ReleaseEpoch, w.order.Recheck.Get()
 	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.
 		task.MaxAge = configuration.Policy.Archive.Age
 	}

@@ -180,8 +180,8 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	destroyed := p.destroyed
 	for index, holder := range holders {
 		holders[index].IsShortOfSpace = p.isShortOfSpace(c, holder.Member)
-		if holder.Contact != retention.Unknown || holder.IsUnknown || len(holder.Suspected) > 0 {
-			ledger.Accounts = append(ledger.Accounts, makeAccount(&holder, holders))
+		if holder.Contact != retention.Unknown || holder.IsUnknown {
+			ledger.Accounts = append(ledger.Accounts, holder.Account)
 		}
 		if holder.Contact == retention.Confirmed { // Damage is a loss even if it precedes the baseline.
 			destroyed = destroyed.Union(holder.Damaged)
@@ -211,22 +211,6 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 		p.holdStalledLog(c, archive.Stalled)
 	}
 	return p.makeOrders(c, own)
-}
-
-// makeAccount returns the ledger's entry for holder. Suspected log that no member has needs no hold.
-func makeAccount(holder *retention.Holder, holders []retention.Holder) wire.Account {
-	account := holder.Account
-	account.IsUnknown = account.IsUnknown || holder.Contact == retention.Unknown
-	for index := range holders {
-		switch other := &holders[index]; {
-		case len(holder.Suspected) == 0 || other.Member == topology.ArchiveHolder:
-		case other.Contact == retention.Unknown && !other.IsNew:
-			account.Damaged = holder.Suspected
-		default:
-			account.Damaged = account.Damaged.Union(holder.Suspected.Intersect(other.Has))
-		}
-	}
-	return account
 }
 
 // holdStalledLog makes the members keep their copies of objects that may turn out to be unreadable. That is no reason to fill a disk.

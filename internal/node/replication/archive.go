@@ -64,10 +64,8 @@ func (s *standby) handleArchiveReport(report *wire.ArchiveReport) {
 // getArchiveCoordinator starts another for each generation of the archive.
 func (p *primary) getArchiveCoordinator() *archiver.Coordinator {
 	if p.archive == nil || p.archive.GetGeneration() != p.node.GetConfiguration().Archive.Generation {
-		p.archive = archiver.NewCoordinator(p.node.tickedAt, p.node.archive)
-		if account := p.node.keeper.GetLedger().FindAccount(""); account != nil && (account.IsUnknown || account.Archive == p.node.GetConfiguration().Archive.ID) {
-			p.archive.InheritSuspects(p.node.tickedAt, account.Damaged)
-		}
+		p.archive = archiver.NewCoordinator(p.node.tickedAt, p.node.archive, p.node.GetConfiguration())
+		p.archive.MigrateSuspects(p.node.tickedAt, p.node.keeper.GetLedger().FindAccount(""))
 	}
 	return p.archive
 }
@@ -127,11 +125,21 @@ func (p *primary) finishIdleSegment(now time.Time) {
 	p.wakeWaitSet()
 }
 
-func (p *primary) findArchiveConfirmation(now time.Time) (topology.Change, bool) {
-	if configuration := p.node.GetConfiguration(); configuration.Policy.Archive.URL == "" || configuration.Archive.ID != "" {
+func (p *primary) findArchiveChange(now time.Time) (topology.Change, bool) {
+	if p.node.getPolicy().Archive.URL == "" {
 		return topology.Change{}, false
 	}
-	return p.getArchiveCoordinator().FindConfirmation(now, p.describeArchiveCluster())
+	return p.getArchiveCoordinator().FindChange(now, p.describeArchiveCluster())
+}
+
+// addReleasedRanges makes a change that drops the archive's hold name the log that it gives up.
+func (p *primary) addReleasedRanges(change topology.Change) topology.Change {
+	if log := p.node.log; change.Kind == topology.KindDropArchiveHold {
+		end := log.FindSegmentStart(log.FindReleaseLimit(change.Offset))
+		release, _ := p.getArchiveCoordinator().DescribeRelease(p.describeArchiveCluster(), end)
+		change.Lost = release.Ranges
+	}
+	return change
 }
 
 func (p *primary) getArchiveStatus(now time.Time) *wire.ArchiveStatus {

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/history"
@@ -117,12 +116,9 @@ func (p *primary) updatePlan(now time.Time) {
 	}
 }
 
-// sendLedger sends each change to the wait set, because the next primary comes from it. An override may
-// appoint any other standby, and keeps only the archive's suspected log, so those are sent each change of that.
+// sendLedger sends each change to the wait set, because the next primary comes from it.
 func (s *standby) sendLedger() {
-	ledger := s.node.keeper.GetLedger()
-	isDue := !slices.Equal(ledger.GetSuspectedLog(), s.sentLedger.GetSuspectedLog()) || s.isAwaited && !reflect.DeepEqual(ledger, s.sentLedger)
-	if s.attached && isDue {
+	if ledger := s.node.keeper.GetLedger(); s.attached && s.isAwaited && !reflect.DeepEqual(ledger, s.sentLedger) {
 		s.sentLedger = ledger
 		s.link.send(ledger)
 	}

@@ -23,11 +23,11 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 	if p.kindGuard.GetPendingKind() != topology.LogKindUnknown {
 		return topology.Change{Kind: topology.KindSetLogKind, LogKind: p.kindGuard.GetPendingKind()}, true
 	}
-	if change, found := p.findArchiveConfirmation(now); found {
+	if change, found := p.findArchiveChange(now); found {
 		return change, true
 	}
 	if change, found := p.planner.FindChange(p.describeHistory(now)); found {
-		return change, true
+		return p.addReleasedRanges(change), true
 	}
 	if change, found := p.findSwitchoverChange(now); found {
 		return change, true

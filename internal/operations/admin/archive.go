@@ -53,12 +53,19 @@ func (s *Status) hasArchiveAccess(node *wire.NodeStatus) bool {
 	return node != nil && node.Archive != nil && node.Archive.ID == s.Configuration.Archive.ID
 }
 
-// ListArchiveLosses returns the first ranges whose objects are missing or damaged, as many as a change takes.
-func (s *Status) ListArchiveLosses() (lost ids.RangeSet) {
-	if view := s.getArchiveView(); view != nil && view.Extent != nil {
-		lost = view.Extent.Missing.Union(view.Extent.Damaged)
+// MakeArchiveRelease returns the change of `archive release`, with the log that the primary knows the archive to lack.
+func (s *Status) MakeArchiveRelease() (topology.Change, error) {
+	change := topology.Change{Kind: topology.KindSkipArchive}
+	switch view := s.getArchiveView(); {
+	case s.Archive == nil: // The witnesses refuse it.
+	case view == nil:
+		return change, errors.New("no primary answers, so it is unknown which log the archive lacks; no node releases log without a primary")
+	case view.Release.Offset == 0:
+		return change, errors.New("the primary knows of no saved record")
+	default:
+		change.Offset, change.Lost = view.Release.Offset, view.Release.Ranges
 	}
-	return lost[:min(len(lost), topology.MaxLosses)]
+	return change, nil
 }
 
 // listUploadableLog returns the log of the reachable members that can write to the archive.
@@ -257,7 +264,7 @@ func (p planner) describeArchiveChange() {
 	}
 	switch {
 	case p.change.Kind == topology.KindSkipArchive:
-		p.addRisk("the log before offset %d that the archive lacks is given up, and nothing can be restored across such a gap", p.change.Offset)
+		p.describeArchiveRelease()
 	case p.change.Kind.IsOverride() && previous.URL != "":
 		p.addNote("the archive may reach further than any node knows; 'epochlog archive show %s' says where it ends", previous.URL)
 	case previous.URL != next.URL && previous.URL != "":
@@ -268,5 +275,15 @@ func (p planner) describeArchiveChange() {
 		p.addRisk("archived log that is older than %s is deleted", units.Duration(next.Age))
 	case next.AllowsGap && !previous.AllowsGap:
 		p.addRisk("log that the archive cannot take before a disk fills is given up")
+	}
+}
+
+func (p planner) describeArchiveRelease() {
+	p.addRisk("the nodes stop holding the log before offset %d for the archive", p.change.Offset)
+	if released := topology.ListOffsetRanges(p.change.Lost); len(released) > 0 {
+		p.addRisk("what the archive lacks of %s is given up, and nothing can be restored across such a gap", topology.FormatRanges(released))
+	}
+	if view := p.status.getArchiveView(); view != nil && view.OmittedLossCount > 0 {
+		p.addNote("%d more lost ranges do not fit into this change; run the command again once the store accepts writes", view.OmittedLossCount)
 	}
 }

@@ -67,6 +67,7 @@ func (v *ArchiveVerification) addStep(step *wire.ArchiveCheck) {
 	}
 	v.End, v.IsFinished = max(v.End, step.End), step.IsFinished
 	v.SegmentCount, v.ReadBytes = v.SegmentCount+step.SegmentCount, v.ReadBytes+step.ReadBytes
+	v.IsHoldPending = v.IsHoldPending || step.IsHoldPending
 	v.Problems, v.Gaps = append(v.Problems, step.Problems...), append(v.Gaps, step.Gaps...)
 }
 

@@ -48,8 +48,6 @@ type Holder struct {
 	EarlyUnreadable ids.RangeSet
 	// Stalled is the archived log of which a read has stalled, and has no result yet, or whose inherited fault awaits a check.
 	Stalled ids.RangeSet
-	// Suspected is the archived log that a later primary must hold until its uploader has checked it, since the store may have no record of the fault.
-	Suspected ids.RangeSet
 	// IsLastObjectUnread is true while the archive's uploader has yet to read the object that ends at End.
 	IsLastObjectUnread bool
 	// ExpiredInheritance is the expired log of the archive's ancestors. A live one applies its own windows, so that is no loss.

@@ -74,6 +74,9 @@ var rules = map[Kind]rule{
 	KindSwitchover:          {OriginPrimary, appointSuccessor},
 	KindCancelSwitchover:    {OriginPrimary, cancelSwitchover},
 
+	KindSettleArchiveRelease: {OriginPrimary, settleArchiveRelease},
+	KindSetArchiveSuspects:   {OriginPrimary, setArchiveSuspects},
+
 	KindFailover:       {OriginWitness, failOver},
 	KindRecover:        {OriginWitness, appointBestLog},
 	KindAdopt:          {OriginWitness, adoptConfiguration},

@@ -37,8 +37,12 @@ type Archive struct {
 	ID ArchiveID `json:"id,omitempty"`
 	// StartOffset is the offset before which no log is held for the archive.
 	StartOffset ids.Offset `json:"start_offset,omitempty"`
-	// Released is the lost log that a later release, which did not raise StartOffset, has given up, until its restoration. It is immutable.
-	Released ids.RangeSet `json:"released,omitempty"`
+	// Released is the log that was given up as far as the archive lacks it, until the store has that log or a record of its gap.
+	// ReleaseEpoch last added to it. Like Suspected, it is immutable.
+	Released     ids.RangeSet `json:"released,omitempty"`
+	ReleaseEpoch ids.Epoch    `json:"release_epoch,omitempty"`
+	// Suspected is log of the members whose objects may be unreadable. A new primary holds it until its uploader has read them.
+	Suspected ids.RangeSet `json:"suspected,omitempty"`
 	// Ancestors holds the clusters whose log this one continues at the same URL, oldest first. It is immutable.
 	Ancestors []Ancestor `json:"ancestors,omitempty"`
 	// FormerAncestors holds the Ancestors of an earlier URL. Their cursors stay valid, although their objects are out of reach.
@@ -207,31 +211,5 @@ func cancelArchiveChange(c *Configuration, _ Change) error {
 		return Refuse("no change of archive_url is pending")
 	}
 	c.Archive.RetiringEpoch, c.Archive.NextURL = 0, ""
-	return nil
-}
-
-func confirmArchive(c *Configuration, change Change) error {
-	if c.Policy.Archive.URL == "" || c.Archive.ID != "" || change.Value == "" {
-		return Refuse("no archive awaits its identity")
-	}
-	c.Archive.ID, c.Archive.StartOffset = ArchiveID(change.Value), max(c.Archive.StartOffset, change.Offset)
-	return nil
-}
-
-func skipArchive(c *Configuration, change Change) error {
-	switch {
-	case c.Policy.Archive.URL == "":
-		return Refuse("the cluster has no archive: archive_url is not set")
-	case change.Kind == KindDropArchiveHold && !c.Policy.Archive.AllowsGap:
-		return Refuse("archive_on_full is refuse, so only an operator may release the archive's hold")
-	case len(change.Lost) > MaxLosses:
-		return Refuse("a release has %d ranges, expected at most %d", len(change.Lost), MaxLosses)
-	case change.Offset > c.Archive.StartOffset:
-		c.Archive.StartOffset, c.Archive.Released = change.Offset, nil
-	case len(ids.NewRangeSet(change.Lost...).Subtract(c.Archive.Released)) > 0:
-		c.Archive.Released = ids.NewRangeSet(change.Lost...)
-	default:
-		return ErrAlreadyDone
-	}
 	return nil
 }

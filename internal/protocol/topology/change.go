@@ -37,7 +37,7 @@ const (
 	KindPauseFailover Kind = "pause_failover"
 	// KindSetDatabase replaces the configuration's Database, which may be nil.
 	KindSetDatabase Kind = "set_database"
-	// KindSkipArchive releases the archive's hold on the log before Offset. If that is done already, it gives up Lost.
+	// KindSkipArchive releases the archive's hold on the log before Offset, and gives up what it lacks of Lost.
 	KindSkipArchive Kind = "skip_archive"
 	// KindRevoke adds Revocation.
 	KindRevoke Kind = "revoke"
@@ -61,10 +61,14 @@ const (
 	KindRejoin Kind = "rejoin"
 	// KindSetLogKind sets the log's kind to LogKind.
 	KindSetLogKind Kind = "set_log_kind"
-	// KindConfirmArchive makes Value the archive's ID, and Offset its start.
+	// KindConfirmArchive makes Value the archive's ID, and is KindSkipArchive for the log before its start.
 	KindConfirmArchive Kind = "confirm_archive"
 	// KindDropArchiveHold is KindSkipArchive under archive_on_full = "gap".
 	KindDropArchiveHold Kind = "drop_archive_hold"
+	// KindSettleArchiveRelease removes Ranges from Archive.Released.
+	KindSettleArchiveRelease Kind = "settle_archive_release"
+	// KindSetArchiveSuspects replaces Archive.Suspected with Ranges.
+	KindSetArchiveSuspects Kind = "set_archive_suspects"
 	// KindReplaceArchive sets archive_url to Archive.NextURL.
 	KindReplaceArchive Kind = "replace_archive"
 	// KindCancelArchiveChange cancels a pending change of archive_url.
@@ -147,6 +151,7 @@ type Change struct {
 	Lost       ids.RangeSet   `json:"lost,omitempty"`
 	Restored   ids.RangeSet   `json:"restored,omitempty"`
 	Absent     ids.RangeSet   `json:"absent,omitempty"`
+	Ranges     ids.RangeSet   `json:"ranges,omitempty"`
 	Retained   []ids.MemberID `json:"retained,omitempty"`
 	Until      time.Time      `json:"until,omitzero"`
 	Revocation Revocation     `json:"revocation,omitzero"`

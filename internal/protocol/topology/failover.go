@@ -118,7 +118,7 @@ func appointBestLog(c *Configuration, change Change) error {
 	if change.Kind.IsOverride() {
 		c.forceTerm(0)
 		c.ForcedEnd.Offset = best.End.Offset
-		c.Archive.StartOffset, c.Archive.Released = min(c.Archive.StartOffset, best.End.Offset), nil
+		c.Archive.truncate(best.End)
 		c.TrimOffset, c.ForcedTrimOffset = min(c.TrimOffset, best.End.Offset), min(c.ForcedTrimOffset, best.End.Offset)
 		c.truncateLosses(best.End)
 	}

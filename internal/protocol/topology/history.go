@@ -88,6 +88,13 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return fmt.Sprintf("started the archive at offset %d", current.Archive.StartOffset)
 	case KindSkipArchive, KindDropArchiveHold:
 		return fmt.Sprintf("released the archive's hold before offset %d", change.Offset)
+	case KindSettleArchiveRelease:
+		return "the store has the released log, or a record of its gap"
+	case KindSetArchiveSuspects:
+		if suspected := ListOffsetRanges(change.Ranges); len(suspected) > 0 {
+			return "the nodes keep " + FormatRanges(suspected) + " until their archived objects are intact"
+		}
+		return "no archived object awaits a check or a repair"
 	case KindFinishRemoval:
 		return "other members have the log of " + change.Name
 	case KindRecordLoss:

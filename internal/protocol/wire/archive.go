@@ -18,8 +18,9 @@ type ArchiveExtent struct {
 	EndTime time.Time `json:"end_time,omitzero"`
 	// Expired starts the archive's own window. It should have all later log, except in recorded gaps.
 	Expired ids.Point `json:"expired"`
-	// ReleasedOffset is the last topology.Archive.StartOffset whose gaps are recorded.
-	ReleasedOffset ids.Offset `json:"released_offset,omitempty"`
+	// Settled is the part of topology.Archive.Released, as of ReleaseEpoch, that the store has, or has a record of a gap for.
+	Settled      ids.RangeSet `json:"settled,omitempty"`
+	ReleaseEpoch ids.Epoch    `json:"release_epoch,omitempty"`
 	// Missing, Damaged and Cold are the parts of that window with no object, with one that fails
 	// its checks, and with one that the store must restore before it can be read.
 	Missing ids.RangeSet `json:"missing,omitempty"`
@@ -29,6 +30,8 @@ type ArchiveExtent struct {
 	Refused ids.RangeSet `json:"refused,omitempty"`
 	// Checked holds the suspects of the order that the other fields and the store's markers reflect.
 	Checked ArchiveSuspects `json:"checked,omitempty"`
+	// Rechecked is the part of ArchiveOrder.Recheck that they reflect.
+	Rechecked ArchiveRecheck `json:"rechecked,omitzero"`
 	// Unchecked is the part whose objects were reported as unreadable, perhaps before a repair, and await the uploader's check.
 	Unchecked ids.RangeSet `json:"unchecked,omitempty"`
 	// Inherited is the part of that window which is only under an ancestor's prefix.
@@ -58,10 +61,50 @@ func (e *ArchiveExtent) GetListed() ids.RangeSet {
 	return e.Ranges.Union(e.Damaged).Union(e.Cold).Union(e.Unchecked)
 }
 
+// GetUnreadable returns the log that the archive should have, and may not be able to serve.
+func (e *ArchiveExtent) GetUnreadable() ids.RangeSet {
+	return e.Missing.Union(e.Damaged).Union(e.Cold).Union(e.Unchecked)
+}
+
+// ApplyRelease returns the extent in which the log that release gives up is a gap, although the store may have no record of it.
+// It returns e, which may be nil, if nothing changes.
+func (e *ArchiveExtent) ApplyRelease(now time.Time, release topology.ArchiveRelease) *ArchiveExtent {
+	if e == nil {
+		return nil
+	}
+	gaps := release.SelectGaps(e.Missing).Union(release.SelectGaps(e.Damaged))
+	if len(gaps) == 0 {
+		return e
+	}
+	next := *e
+	next.Missing, next.Damaged, next.Refused = e.Missing.Subtract(gaps), e.Damaged.Subtract(gaps), e.Refused.Subtract(gaps)
+	if last := gaps[len(gaps)-1]; e.Gap == nil || last.First.Position > 0 {
+		next.Gap = &ArchiveRange{First: last.First, End: last.End, Time: now.UTC()}
+	}
+	return &next
+}
+
+// ArchiveRecheck is log whose objects the uploader reads again. It is immutable.
+type ArchiveRecheck struct {
+	Ranges ids.RangeSet `json:"ranges,omitempty"`
+	// Round changes whenever log is added, since a check that precedes the suspicion does not count.
+	Round Stamp `json:"round,omitempty"`
+}
+
+// Get returns the zero value if r is nil.
+func (r *ArchiveRecheck) Get() ArchiveRecheck {
+	if r == nil {
+		return ArchiveRecheck{}
+	}
+	return *r
+}
+
 // ArchiveSuspect is one failure of a node to read the object of Range.
 type ArchiveSuspect struct {
 	Range   ids.Range `json:"range"`
 	FoundAt Stamp     `json:"found_at"`
+	// IsMerged is true if Range instead encloses all failures for which the report has no room.
+	IsMerged bool `json:"merged,omitempty"`
 }
 
 // ArchiveSuspects is immutable once reported. A message has a pointer to it, so that the message is comparable.
@@ -111,8 +154,10 @@ type ArchiveOrder struct {
 	Epoch    ids.Epoch    `json:"epoch,omitempty"`
 	// Suspects holds those of all reports, for the uploader to check.
 	Suspects *ArchiveSuspects `json:"suspects,omitempty"`
-	// Stalled is the union of those of all reports, for the next primary. It is immutable.
-	Stalled *ids.RangeSet `json:"stalled,omitempty"`
+	// Recheck is for the uploader too, which checks it between its uploads.
+	Recheck *ArchiveRecheck `json:"recheck,omitempty"`
+	// Held holds the suspects of all reports whose log the configuration holds, or that need no hold.
+	Held *ArchiveSuspects `json:"held,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -143,7 +188,7 @@ type ArchiveReport struct {
 	Progress uint64 `json:"progress,omitempty"`
 	// Read is the failure of a recent read, unless a later one succeeded.
 	Read ArchiveFailure `json:"read,omitzero"`
-	// Suspects holds the node's failed reads, until an extent has them in Checked.
+	// Suspects holds the node's failed reads, until an order has them in Held and its extent in Checked.
 	Suspects *ArchiveSuspects `json:"suspects,omitempty"`
 	// Stalled is the log of the objects of which a read has stalled, and has no result yet. It is immutable.
 	Stalled *ids.RangeSet `json:"stalled,omitempty"`
@@ -177,6 +222,9 @@ type ArchiveStatus struct {
 	Failure ArchiveFailure `json:"failure,omitzero"`
 	// HasSecondUploader is true if segments were lately found stored by another process.
 	HasSecondUploader bool `json:"has_second_uploader,omitempty"`
+	// Release is what `archive release` would commit now, and OmittedLossCount the number of lost ranges that it has no room for.
+	Release          topology.ArchiveRelease `json:"release,omitzero"`
+	OmittedLossCount int                     `json:"omitted_loss_count,omitempty"`
 }
 
 // ArchiveCheck is the result of rereading the archived offsets from First up to End.
@@ -190,6 +238,8 @@ type ArchiveCheck struct {
 	// Problems holds what is damaged or missing, and Gaps what was given up.
 	Problems []ArchiveProblem `json:"problems,omitempty"`
 	Gaps     []ArchiveProblem `json:"gaps,omitempty"`
+	// IsHoldPending is true if the configuration may not hold the nodes' copies of Problems yet.
+	IsHoldPending bool `json:"hold_pending,omitempty"`
 }
 
 // ArchiveProblem is a range of offsets that cannot be read from the archive.

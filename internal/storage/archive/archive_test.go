@@ -81,6 +81,9 @@ func (f *fixture) advance(uploader *Uploader) error {
 			return err
 		}
 	}
+	if extent := uploader.GetExtent(); extent != nil && extent.ReleaseEpoch == f.task.ReleaseEpoch {
+		f.task.Released = f.task.Released.Subtract(extent.Settled) // The primary commits this.
+	}
 	return nil
 }
 
@@ -282,7 +285,7 @@ func TestGapNeedsPermissionAndIsRecorded(t *testing.T) {
 	f.log.Release(f.log.FindReleaseLimit(6))
 	f.upload(uploader)
 	requireOffsets(t, "missing log", uploader.GetExtent().Missing, 2, 6)
-	f.task.StartOffset = 6
+	f.commitRelease(6, uploader.GetExtent().Missing...)
 	f.audit(uploader)
 	requireOffsets(t, "missing log", uploader.GetExtent().Missing)
 	log := f.getArchivedLog()

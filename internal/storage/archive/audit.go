@@ -36,10 +36,6 @@ type auditState struct {
 	unchecked ids.RangeSet
 	// ordered is the Task.Suspects of the last audit, and checked the part for wire.ArchiveExtent.Checked.
 	ordered, checked wire.ArchiveSuspects
-	// remaining holds, for each other entry of ordered, the ranges that keep it out of checked. A deferred one is absent until it is split.
-	remaining map[wire.ArchiveSuspect][]ids.Range
-	// deferredErrorAt is when a deferred check last ended without a result.
-	deferredErrorAt time.Time
 }
 
 type suspectCheck struct {
@@ -142,7 +138,7 @@ func (u *Uploader) storeClaim(ctx context.Context, l *Log, _ Source, task *Task)
 	}
 	u.start.forcedTerm = task.ForcedTerm
 	if stored := l.carryStart(newest, task.ForcedTerm); isFound && stored.forcedTerm == task.ForcedTerm {
-		if u.start.releasedOffset = max(u.start.releasedOffset, stored.releasedOffset); stored.expired.Position > u.start.expired.Position {
+		if stored.expired.Position > u.start.expired.Position {
 			u.start.expired = stored.expired
 		}
 	} else if !u.audit.isStartKnown {
@@ -223,7 +219,7 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 		return err
 	}
 	a, checks := &u.audit, map[ids.Range]suspectCheck{}
-	suspects, remaining := u.mergeOrderedSuspects(task, marked)
+	suspects := u.mergeOrderedSuspects(task, marked)
 	unmarked := u.listUnmarkedFailures(suspects)
 	var unchecked, due []ids.Range
 	for _, suspect := range slices.Concat(suspects, unmarked) {
@@ -246,21 +242,13 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 		}
 	}
 	// A failure without a marker, as in a full store, stays in the orders, so that the next uploader checks it too.
-	isChecked := func(ordered wire.ArchiveSuspect, suspect ids.Range) bool {
-		index := slices.Index(unchecked, suspect)
-		if u.failures[suspect] == nil { // An earlier check of a deferred range may precede its stall.
-			return index < maxPassSegments && (index >= 0 || !task.isDeferred(ordered))
-		}
-		return index < maxPassSegments && (slices.Contains(marked, suspect) || l.writeMarker(ctx, suspect) == nil)
+	isChecked := func(suspect ids.Range) bool {
+		return slices.Index(unchecked, suspect) < maxPassSegments &&
+			(u.failures[suspect] == nil || slices.Contains(marked, suspect) || l.writeMarker(ctx, suspect) == nil)
 	}
-	a.ordered, a.remaining = task.Suspects, remaining
+	a.ordered = task.Suspects
 	a.checked = slices.DeleteFunc(slices.Clone(task.Suspects), func(ordered wire.ArchiveSuspect) bool {
-		ranges, isSplit := remaining[ordered]
-		if !isSplit {
-			return !slices.Contains(a.checked, ordered)
-		}
-		remaining[ordered] = slices.DeleteFunc(ranges, func(suspect ids.Range) bool { return isChecked(ordered, suspect) })
-		return len(remaining[ordered]) > 0
+		return !slices.Contains(a.checked, ordered) && !isChecked(ordered.Range)
 	})
 	return nil
 }
@@ -275,29 +263,21 @@ func (u *Uploader) listUnmarkedFailures(suspects []ids.Range) []ids.Range {
 	return unmarked
 }
 
-// mergeOrderedSuspects returns marked with the ranges of task.Suspects that await no deferred check, and the next auditState.remaining.
-func (u *Uploader) mergeOrderedSuspects(task *Task, marked []ids.Range) (suspects []ids.Range, remaining map[wire.ArchiveSuspect][]ids.Range) {
-	a := &u.audit
-	suspects, remaining = slices.Clip(marked), map[wire.ArchiveSuspect][]ids.Range{}
+// mergeOrderedSuspects returns marked with the unchecked ranges of task.Suspects, and forgets the checks that precede a new one.
+func (u *Uploader) mergeOrderedSuspects(task *Task, marked []ids.Range) []ids.Range {
+	a, suspects := &u.audit, slices.Clip(marked)
 	for _, ordered := range task.Suspects {
-		ranges, isSplit := a.remaining[ordered]
-		isDeferred := task.isDeferred(ordered) && !slices.Contains(marked, ordered.Range)
-		if slices.Contains(a.checked, ordered) || isDeferred && !isSplit {
+		if slices.Contains(a.checked, ordered) {
 			continue
-		} else if !isSplit {
-			ranges = []ids.Range{ordered.Range}
 		}
-		remaining[ordered] = slices.Clone(ranges)
-		for _, suspect := range ranges {
-			if !slices.Contains(a.ordered, ordered) {
-				delete(a.checks, suspect)
-			}
-			if (!isDeferred || u.failures[suspect] != nil) && !slices.Contains(suspects, suspect) {
-				suspects = append(suspects, suspect)
-			}
+		if !slices.Contains(a.ordered, ordered) {
+			delete(a.checks, ordered.Range)
+		}
+		if !slices.Contains(suspects, ordered.Range) {
+			suspects = append(suspects, ordered.Range)
 		}
 	}
-	return suspects, remaining
+	return suspects
 }
 
 // clearSuspect remembers the check of a marker that cannot be deleted, so that it is not new at every audit.

@@ -15,6 +15,7 @@ import (
 )
 
 // startNameFormat has the complements of the fields of a start, so that the newest sorts first.
+// The last field is unused since version 4.
 const startNameFormat = "%016x-%016x-%016x-%016x.json"
 
 var gapNamePattern = regexp.MustCompile(`^[0-9a-f]{16}(-[0-9a-f]{16}){1,2}(-[0-9a-f]{2})?\.json$`)
@@ -55,20 +56,18 @@ func (c *Claim) GetRanges() ids.RangeSet {
 type start struct {
 	forcedTerm ids.Term
 	expired    ids.Point
-	// releasedOffset is the last Task.StartOffset whose gaps are all recorded.
-	releasedOffset ids.Offset
 }
 
 func (s start) getKey(l *Log) string {
 	const highest = math.MaxUint64
 	return l.getDirectory() + "/starts/" + fmt.Sprintf(startNameFormat,
-		highest-uint64(s.forcedTerm), highest-uint64(s.expired.Offset), highest-uint64(s.expired.Position), highest-uint64(s.releasedOffset))
+		highest-uint64(s.forcedTerm), highest-uint64(s.expired.Offset), highest-uint64(s.expired.Position), uint64(highest))
 }
 
 func (l *Log) findNewestStart(ctx context.Context, cluster ids.ClusterID) (newest start, isFound bool, err error) {
 	for fields, err := range listDocuments(ctx, l.archive.store, getLogDirectory(cluster, l.id)+"/starts", startNameFormat) {
 		expired := ids.Point{Offset: ids.Offset(^fields[1]), Position: ids.Position(^fields[2])}
-		return start{ids.Term(^fields[0]), expired, ids.Offset(^fields[3])}, err == nil, err
+		return start{ids.Term(^fields[0]), expired}, err == nil, err
 	}
 	return start{}, false, nil
 }
@@ -83,7 +82,7 @@ func (l *Log) carryStart(stored start, forcedTerm ids.Term) start {
 	if fork.Position < stored.expired.Position {
 		stored.expired = fork
 	}
-	return start{forcedTerm, stored.expired, min(stored.releasedOffset, fork.Offset)}
+	return start{forcedTerm, stored.expired}
 }
 
 // ReadClaim returns the claim that the store records.
@@ -194,7 +193,9 @@ func (l *Log) writeGap(ctx context.Context, gap Gap, cancellations []string) err
 		}
 		var stored Gap
 		err := readDocument(ctx, l.archive.store, gap.getKey(l), &stored)
-		if isCanceled := err == nil && slices.Contains(cancellations, stored.getCancellationName()); !isCanceled && !isUnreadable(err) {
+		// Two gaps have one key if they differ only in segments without a record.
+		isOther := err == nil && (slices.Contains(cancellations, stored.getCancellationName()) || stored.From != gap.From || stored.To != gap.To)
+		if !isOther && !isUnreadable(err) {
 			return err
 		}
 	}

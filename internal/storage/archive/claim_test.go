@@ -53,7 +53,7 @@ func TestUnreadableGapRecordIsStoredAgain(t *testing.T) {
 			f.appendSegments(4, 2, 10)
 			require.NoError(t, f.log.Flush())
 			f.release(4)
-			f.task.StartOffset = 4
+			f.commitRelease(4)
 			f.upload(uploader)
 			for key, object := range store.objects {
 				if strings.Contains(key, "/gaps/") {
@@ -63,7 +63,7 @@ func TestUnreadableGapRecordIsStoredAgain(t *testing.T) {
 			if hasNewUploader {
 				uploader = NewUploader(nil)
 				f.audit(uploader)
-				f.task.Released = uploader.GetExtent().Missing
+				f.commitRelease(4, uploader.GetExtent().Missing...)
 				requireOffsets(t, "missing log before the release", f.task.Released, 0, 4)
 			}
 			f.audit(uploader)
@@ -95,7 +95,7 @@ func TestAdjacentGapsAreReportedAsOne(t *testing.T) {
 	f.release(10)
 	for _, segment := range f.listSegments()[1:3] {
 		delete(store.objects, segment.Key)
-		f.task.Released = ids.RangeSet{segment.GetRange()}
+		f.commitRelease(12, segment.GetRange())
 		f.audit(uploader)
 	}
 	gap := uploader.GetExtent().Gap

@@ -2,12 +2,10 @@ package archive
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -31,7 +29,7 @@ func TestLogBeforeTheStartIsUploadedAfterHeldLog(t *testing.T) {
 		offsets = append(offsets, segment.Start.Offset)
 		return err
 	}
-	f.task.StartOffset = 6
+	f.commitRelease(6)
 	f.upload(uploader)
 	require.Equal(t, "order of the uploads", offsets, []ids.Offset{6, 7, 5, 4, 3, 2, 1})
 
@@ -54,7 +52,7 @@ func releaseLostObjects(f *fixture, store *MemoryStore, uploader *Uploader) (seg
 	for _, segment := range segments[2:5] {
 		delete(store.objects, segment.Key)
 	}
-	f.task.StartOffset = 7
+	f.commitRelease(7, ids.Range{First: segments[2].Start, End: segments[4].End})
 	f.audit(uploader)
 	requireOffsets(f.t, "missing log after the release", uploader.GetExtent().Missing)
 	return segments, func(offset int) { store.objects[segments[offset].Key] = objects[segments[offset].Key] }
@@ -118,7 +116,6 @@ func TestCanceledGapCanBeReleasedAgain(t *testing.T) {
 	segments, restoreObject := releaseLostObjects(f, store, uploader)
 	store.Intercept = denyDeletions
 	for range 2 {
-		f.task.Released = nil
 		for offset := 2; offset < 5; offset++ {
 			restoreObject(offset)
 		}
@@ -131,7 +128,7 @@ func TestCanceledGapCanBeReleasedAgain(t *testing.T) {
 		f.audit(uploader)
 		requireOffsets(t, "missing log", uploader.GetExtent().Missing, 2, 5)
 
-		f.task.Released = uploader.GetExtent().Missing
+		f.commitRelease(7, uploader.GetExtent().Missing...)
 		f.audit(uploader)
 		objectCount := len(store.objects)
 		f.audit(uploader)
@@ -165,7 +162,7 @@ func TestInheritedGapOfADamagedObjectOutlivesTheAncestorsPrefix(t *testing.T) {
 	damaged := parent.listSegments()[1]
 	objectFaults["damaged"].apply(store, damaged.Key)
 	require.ErrorIs(t, readAll(t, parent.getArchivedLog(), 2, 4), ErrDamaged)
-	parent.task.StartOffset = 10
+	parent.commitRelease(10, damaged.GetRange())
 	parent.audit(uploader)
 	requireClaimedOffsets(parent, 0, 2, 4, ids.UnboundedOffset)
 
@@ -217,19 +214,14 @@ func TestLastObjectsAreMissingIfTheUploaderHasNoFinishedSegment(t *testing.T) {
 	f.audit(successor)
 	requireOffsets(t, "missing log after a restart", successor.GetExtent().Missing, 3, 8)
 
-	f.task.StartOffset = 8
+	f.commitRelease(8)
 	f.audit(successor)
 	requireOffsets(t, "missing log after the release", successor.GetExtent().Missing)
 }
 
 func TestGapIsNotMissingWhileTheStoreRefusesItsRecord(t *testing.T) {
 	reportExtent := func(f *fixture, store *MemoryStore) *wire.ArchiveExtent {
-		store.Intercept = func(operation, _ string) error {
-			if operation == "commit" {
-				return ErrFull
-			}
-			return nil
-		}
+		store.Intercept = refuseCommits
 		uploader := NewUploader(nil)
 		require.ErrorIs(t, f.advance(uploader), ErrFull)
 		store.Intercept = nil
@@ -241,12 +233,11 @@ func TestGapIsNotMissingWhileTheStoreRefusesItsRecord(t *testing.T) {
 	f.release(16)
 	requireOffsets(t, "missing log without a release", reportExtent(f, store).Missing, 12, 16)
 
-	f.task.StartOffset = 16
-	var err error
-	if missing := reportExtent(f, store).Missing; len(missing) > 0 {
-		err = fmt.Errorf("released log is reported as missing: %v", missing)
-	}
-	knownbug.ExpectFailure(t, "A gap counts as missing while the store refuses writes", "reported as missing", err)
+	f.commitRelease(16)
+	extent := reportExtent(f, store)
+	requireOffsets(t, "missing log after a release", extent.Missing)
+	requireOffsets(t, "gap", ids.RangeSet{{First: extent.Gap.First, End: extent.Gap.End}}, 12, 16)
+	requireOffsets(t, "settled log", extent.Settled)
 
 	f.upload(NewUploader(nil))
 	child := f.restore(store, "child")
@@ -254,25 +245,44 @@ func TestGapIsNotMissingWhileTheStoreRefusesItsRecord(t *testing.T) {
 	requireOffsets(t, "missing log of a restored cluster", reportExtent(child, store).Missing)
 }
 
+func refuseCommits(operation, _ string) error {
+	if operation == "commit" {
+		return ErrFull
+	}
+	return nil
+}
+
 func TestObjectThatIsDeletedAfterAReleaseIsNoGap(t *testing.T) {
-	f, store, uploader := newArchivedFixture(t)
-	f.appendSegments(3, 2, 10)
-	require.NoError(t, f.log.Flush())
-	f.release(16)
-	f.task.StartOffset = 16
-	store.Intercept = func(operation, _ string) error {
-		if operation == "commit" {
-			return ErrFull
+	for _, index := range []int{1, 5} { // The last object adjoins the released log.
+		f, store, uploader := newArchivedFixture(t)
+		f.appendSegments(3, 2, 10)
+		require.NoError(t, f.log.Flush())
+		f.release(16)
+		f.commitRelease(16)
+		store.Intercept = refuseCommits
+		require.ErrorIs(t, f.advance(uploader), ErrFull)
+		deleted := f.listSegments()[index]
+		delete(store.objects, deleted.Key)
+		store.Intercept = nil
+		for _, auditor := range []*Uploader{uploader, NewUploader(nil)} {
+			f.audit(auditor)
+			requireOffsets(t, "missing log", auditor.GetExtent().Missing, deleted.Start.Offset, deleted.End.Offset)
 		}
-		return nil
+		requireOffsets(t, "unsettled log", f.task.Released)
+		requireClaimedOffsets(f, 0, 12, 16, ids.UnboundedOffset)
 	}
-	require.ErrorIs(t, f.advance(uploader), ErrFull)
-	delete(store.objects, f.listSegments()[1].Key)
-	store.Intercept = nil
-	f.audit(uploader)
-	var err error
-	if _, isMissing := uploader.GetExtent().Missing.FindOffset(2); !isMissing {
-		err = errors.New("the deleted object of offset 2 is given up, expected it to be missing")
-	}
-	knownbug.ExpectFailure(t, "A release that the store has not recorded gives up later losses too", "is given up", err)
+}
+
+func TestVerifyKnowsAReleaseThatTheStoreHasNotRecorded(t *testing.T) {
+	f, store, _ := newArchivedFixture(t)
+	segments := f.listSegments()
+	delete(store.objects, segments[1].Key)
+	objectFaults["damaged"].apply(store, segments[3].Key)
+	f.commitRelease(12, segments[1].GetRange(), segments[3].GetRange())
+	delete(store.objects, segments[2].Key)
+	store.Intercept = refuseCommits
+	check, err := f.getArchivedLog().WithRelease(f.task.getRelease()).Verify(t.Context(), nil, 0, func() bool { return false })
+	require.NoError(t, err)
+	require.Equal(t, "problems", check.Problems, []wire.ArchiveProblem{{First: 4, End: 6, Reason: "the objects are missing"}})
+	require.Equal(t, "gap count", len(check.Gaps), 2)
 }

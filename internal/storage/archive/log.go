@@ -22,11 +22,18 @@ type Log struct {
 	archive *Archive
 	id      ids.LogID
 	terms   record.TermHistory
+	// release is the log that Verify takes for given up without a record in the store.
+	release topology.ArchiveRelease
 }
 
 // GetLog returns the branch of a log that has the given terms.
 func (a *Archive) GetLog(id ids.LogID, terms record.TermHistory) *Log {
 	return &Log{archive: a, id: id, terms: terms}
+}
+
+// WithRelease returns a Log whose Verify knows release.
+func (l *Log) WithRelease(release topology.ArchiveRelease) *Log {
+	return &Log{archive: l.archive, id: l.id, terms: l.terms, release: release}
 }
 
 func (l *Log) getDirectory() string { return getLogDirectory(l.archive.Cluster, l.id) }

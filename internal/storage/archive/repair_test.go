@@ -30,6 +30,17 @@ func (f *fixture) audit(uploader *Uploader) {
 
 func (f *fixture) release(offset ids.Offset) { f.log.Release(f.log.FindReleaseLimit(offset)) }
 
+// commitRelease changes the task as `archive release` does. It gives up lost, and the log from the archive's end up to offset.
+func (f *fixture) commitRelease(offset ids.Offset, lost ...ids.Range) {
+	var archived ids.Point
+	if segments := f.listSegments(); len(segments) > 0 {
+		archived = segments[len(segments)-1].End
+	}
+	end := f.log.FindSegmentStart(f.log.FindReleaseLimit(offset))
+	f.task.Released = f.task.Released.Union(ids.NewRangeSet(append(lost, ids.Range{First: archived, End: end})...))
+	f.task.StartOffset, f.task.ReleaseEpoch = offset, f.task.ReleaseEpoch+1
+}
+
 // requireOffsets takes the first offset and the end of each expected range.
 func requireOffsets(t testing.TB, name string, set ids.RangeSet, expected ...ids.Offset) {
 	t.Helper()
@@ -158,7 +169,7 @@ func TestReleaseGivesUpOnlyEarlierLosses(t *testing.T) {
 	f.release(10)
 	segments := f.listSegments()
 	delete(store.objects, segments[3].Key)
-	f.task.StartOffset = 12
+	f.commitRelease(12, segments[3].GetRange())
 	f.audit(uploader)
 	requireOffsets(t, "missing log", uploader.GetExtent().Missing)
 	delete(store.objects, segments[0].Key)
@@ -179,7 +190,7 @@ func TestVerifyTakesAReleasedDamagedObjectForAGap(t *testing.T) {
 		check, err := f.getArchivedLog().Verify(t.Context(), nil, 0, func() bool { return false })
 		require.NoError(t, err)
 		require.Equal(t, "problems and gaps", [2]int{len(check.Problems), len(check.Gaps)}, expected)
-		f.task.StartOffset = 12
+		f.commitRelease(12, f.listSegments()[1].GetRange())
 		f.audit(uploader)
 	}
 }

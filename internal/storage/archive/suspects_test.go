@@ -7,7 +7,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -42,7 +41,7 @@ func TestStaleMarkersAreNotReportedAsDamage(t *testing.T) {
 	requireOffsets(t, "the archive", successor.GetExtent().Ranges, 0, 2*segmentCount)
 }
 
-func TestEachObjectOfAMergedSuspectIsChecked(t *testing.T) {
+func TestEachObjectOfARecheckIsRead(t *testing.T) {
 	const segmentCount = 2*maxPassSegments + 4
 	store, uploader := new(MemoryStore), new(Uploader)
 	f := newFixture(t, store)
@@ -54,14 +53,17 @@ func TestEachObjectOfAMergedSuspectIsChecked(t *testing.T) {
 	damaged := segments[segmentCount-3]
 	objectFaults["damaged"].apply(store, damaged.Key)
 
-	f.task.Suspects = wire.ArchiveSuspects{{Range: ids.Range{First: segments[1].Start, End: damaged.End}, FoundAt: 1}}
-	f.task.Stalled = ids.RangeSet{f.task.Suspects[0].Range}
-	for range 2 {
-		require.Equal(t, "count of checked suspects before the marker", len(uploader.GetExtent().Checked), 0)
-		f.audit(uploader)
-		requireOffsets(t, "damaged log", uploader.GetExtent().Damaged, damaged.Start.Offset, damaged.End.Offset)
-	}
-	require.Equal(t, "checked suspects", uploader.GetExtent().Checked, f.task.Suspects)
+	delete(store.objects, segments[5].Key)
+
+	f.task.Recheck = wire.ArchiveRecheck{Ranges: ids.RangeSet{{First: segments[1].Start, End: damaged.End}}, Round: 1}
+	store.Intercept = refuseCommits
+	require.NoError(t, f.advance(uploader))
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing, 5, 6)
+	requireOffsets(t, "damaged log", uploader.GetExtent().Damaged, damaged.Start.Offset, damaged.End.Offset)
+	requireOffsets(t, "checked log before the marker", uploader.GetExtent().Rechecked.Ranges, 1, damaged.Start.Offset)
+	store.Intercept = nil
+	f.audit(uploader)
+	require.Equal(t, "checked log", uploader.GetExtent().Rechecked, f.task.Recheck)
 	successor := NewUploader(uploader.GetExtent())
 	f.audit(successor)
 	requireOffsets(t, "damaged log of the next uploader", successor.GetExtent().Damaged, damaged.Start.Offset, damaged.End.Offset)
@@ -71,7 +73,7 @@ func TestChecksOfStalledObjectsDelayNoUpload(t *testing.T) {
 	f, store, uploader := newArchivedFixture(t)
 	segments := f.listSegments()
 	stalled := ids.Range{End: segments[3].End}
-	f.task.Suspects, f.task.Stalled = wire.ArchiveSuspects{{Range: stalled, FoundAt: 1}}, ids.RangeSet{stalled}
+	f.task.Recheck = wire.ArchiveRecheck{Ranges: ids.RangeSet{stalled}, Round: 1}
 	var readKeys sync.Map
 	var fault error
 	store.Intercept = func(operation, key string) error {
@@ -82,8 +84,9 @@ func TestChecksOfStalledObjectsDelayNoUpload(t *testing.T) {
 		}
 		return nil
 	}
-	for _, expectedReadCount := range []int{0, 1, 2, 3, 4} { // The first pass lists the range.
-		require.Equal(t, "count of checked suspects", len(uploader.GetExtent().Checked), 0)
+	for _, expectedReadCount := range []int{1, 2, 3, 4} {
+		checked := ids.NewRangeSet(ids.Range{End: segments[expectedReadCount-1].Start})
+		require.Equal(t, "checked log", uploader.GetExtent().Rechecked.Ranges, checked)
 		f.appendSegments(1, 1, 10)
 		require.NoError(t, f.log.Flush())
 		f.task.Saved = f.log.GetState().End.Position
@@ -101,26 +104,21 @@ func TestChecksOfStalledObjectsDelayNoUpload(t *testing.T) {
 			fault, f.task.Now = nil, f.task.Now.Add(f.task.AuditInterval)
 		}
 	}
-	require.Equal(t, "checked suspects", uploader.GetExtent().Checked, f.task.Suspects)
+	require.Equal(t, "checked log", uploader.GetExtent().Rechecked, f.task.Recheck)
 }
 
 // Each failed pass ends an assignment.
-func TestCheckOfAMergedSuspectOutlastsItsUploader(t *testing.T) {
+func TestRecheckOutlastsItsUploader(t *testing.T) {
 	f, _, uploader := newArchivedFixture(t)
 	stalled := ids.Range{End: f.listSegments()[3].End}
-	f.task.Suspects, f.task.Stalled = wire.ArchiveSuspects{{Range: stalled, FoundAt: 1}}, ids.RangeSet{stalled}
-	for range 10 {
+	f.task.Recheck = wire.ArchiveRecheck{Ranges: ids.RangeSet{stalled}, Round: 1}
+	for range 4 {
 		uploader = NewUploader(uploader.GetExtent())
-		for range 3 {
-			require.NoError(t, uploader.Advance(t.Context(), f.archive, f.log, &f.task))
-		}
+		require.NoError(t, uploader.Advance(t.Context(), f.archive, f.log, &f.task))
 	}
-	var err error
-	if len(uploader.GetExtent().Checked) == 0 {
-		err = errors.New("4 objects are still unchecked after 30 passes")
-	}
-	knownbug.ExpectFailure(t, "A store with many errors prolongs the hold of a stalled read", "still unchecked", err)
+	require.Equal(t, "checked log", uploader.GetExtent().Rechecked, f.task.Recheck)
 
-	f.audit(uploader)
-	require.Equal(t, "checked suspects of an uploader that stays", uploader.GetExtent().Checked, f.task.Suspects)
+	f.task.Recheck.Round++
+	require.NoError(t, uploader.Advance(t.Context(), f.archive, f.log, &f.task))
+	requireOffsets(t, "checked log after a new suspicion", uploader.GetExtent().Rechecked.Ranges, 0, 2)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -40,25 +41,29 @@ type Task struct {
 	Unavailable ids.RangeSet
 	// Unowed is log that was released before the windows that now cover it were set.
 	Unowed ids.RangeSet
-	// StartOffset gives up the log before it that the archive lacks when it reaches that offset.
-	StartOffset ids.Offset
+	// StartOffset, Released and ReleaseEpoch are those of topology.Archive.
+	StartOffset  ids.Offset
+	Released     ids.RangeSet
+	ReleaseEpoch ids.Epoch
 	// NodeTrimOffset is the TrimOffset of the configuration. Only that of Branch hides archived records.
 	NodeTrimOffset ids.Offset
-	// Released is that of topology.Archive.
-	Released ids.RangeSet
 	// ForcedTerm is the last term that an override began, or 0.
 	ForcedTerm ids.Term
 	// MaxAge, if positive, expires the segments that are older and end by KeepFrom.
 	MaxAge   time.Duration
 	KeepFrom ids.Position
-	// Suspects and Stalled are those of wire.ArchiveOrder.
+	// Suspects and Recheck are those of wire.ArchiveOrder.
 	Suspects wire.ArchiveSuspects
-	Stalled  ids.RangeSet
+	Recheck  wire.ArchiveRecheck
 	// AuditInterval is the period at which the store is compared with what it should have.
 	AuditInterval time.Duration
 	Now           time.Time
 	// ReadClock times the reads of the source.
 	ReadClock func() time.Time
+}
+
+func (t *Task) getRelease() topology.ArchiveRelease {
+	return topology.ArchiveRelease{Offset: t.StartOffset, Ranges: t.Released}
 }
 
 // listLocalRanges returns the finished segments that source has intact. Until the checkpoint after
@@ -71,7 +76,11 @@ func (t *Task) listLocalRanges(source SegmentFinder) ids.RangeSet {
 // is lost, and expires old ones. Every method but HasWork may overlap a call of Advance.
 type Uploader struct {
 	inventory
-	audit auditState
+	audit   auditState
+	recheck recheckState
+	// settled and releaseEpoch are those of wire.ArchiveExtent, as of the last pass without an error.
+	settled      ids.RangeSet
+	releaseEpoch ids.Epoch
 	// known is the extent of an earlier uploader, or nil.
 	known *wire.ArchiveExtent
 	// start and gaps are the archive's claim. They are valid once isSurveyed, which any error clears.
@@ -101,7 +110,7 @@ func NewUploader(known *wire.ArchiveExtent) *Uploader {
 	if known != nil {
 		u.listed, u.inherited, u.cold = known.GetListed(), known.Inherited, known.Cold
 		u.audit.ordered, u.audit.checked = known.Checked, known.Checked
-		u.start.expired, u.start.releasedOffset = known.Expired, known.ReleasedOffset
+		u.start.expired, u.recheck.finished = known.Expired, known.Rechecked
 		u.audit.isComplete, u.audit.isStartKnown, u.staging.claimedEnd = !known.IsPartial, true, known.End.Position
 	}
 	return u
@@ -125,8 +134,8 @@ func (u *Uploader) observeProgress(ctx context.Context) context.Context {
 
 // HasWork reports whether Advance is due.
 func (u *Uploader) HasWork(source SegmentFinder, task *Task) bool {
-	_, hasDeferredCheck := u.findDueDeferredCheck(task)
-	return hasDeferredCheck || !u.isSurveyed || u.branch != task.Branch.getName() || u.isAuditDue(task) || u.isExpiryDue(task) ||
+	return !u.isSurveyed || u.branch != task.Branch.getName() || u.isAuditDue(task) || u.isExpiryDue(task) ||
+		u.releaseEpoch != task.ReleaseEpoch || len(u.listDueRechecks(task)) > 0 ||
 		len(u.listUploads(source, task)) > 0 || len(u.listCopies()) > 0
 }
 
@@ -136,12 +145,12 @@ func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task 
 	ctx = u.observeProgress(ctx)
 	l := a.GetLog(task.Log, task.Branch.Terms)
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{
-		u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited, u.runDeferredCheck,
+		u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited, u.runRecheck,
 	} {
 		if err := step(ctx, l, source, task); err != nil {
 			if errors.Is(err, ErrFull) && u.audit.isStartKnown {
-				if _ = u.runDeferredCheck(ctx, l, source, task); u.isExpiryDue(task) {
-					_ = u.expireSegments(ctx, l, source, task) // It never fails.
+				if u.isExpiryDue(task) || len(u.listDueRechecks(task)) > 0 {
+					_, _ = u.runRecheck(ctx, l, source, task), u.expireSegments(ctx, l, source, task) // They never fail.
 					u.publishExtent(source, task)
 				}
 			}
@@ -152,6 +161,7 @@ func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task 
 			return err
 		}
 	}
+	u.settled, u.releaseEpoch = u.findSettled(task), task.ReleaseEpoch
 	u.publishExtent(source, task)
 	return nil
 }
@@ -179,28 +189,24 @@ func (u *Uploader) listHoles(present ids.RangeSet, source SegmentFinder, task *T
 	return ids.NewRangeSet(ids.Range{End: end}).Intersect(u.getClaimed()).Subtract(present)
 }
 
-// recordGaps gives up the holes before a new StartOffset, and those in Released. Any other is a loss.
+// recordGaps stores the gaps of Task.Released, for readers without a cluster.
 func (u *Uploader) recordGaps(ctx context.Context, l *Log, source Source, task *Task) error {
-	isNew := u.start.releasedOffset < task.StartOffset
-	isFinished := isNew && u.audit.isComplete && u.listed.GetEnd().Offset >= task.StartOffset
-	holes := u.listHoles(u.listed.Subtract(u.getUnreadable(ErrDamaged)), source, task)
-	released := holes.Intersect(task.Released)
-	for _, hole := range holes {
-		if hole.End.Offset > task.StartOffset {
-			isFinished = isFinished && hole.First.Offset >= task.StartOffset
-		} else if isNew {
-			released = released.Union(ids.RangeSet{hole})
-		}
-	}
-	for _, hole := range released {
+	for _, hole := range task.getRelease().SelectGaps(u.listHoles(u.listed.Subtract(u.getUnreadable(ErrDamaged)), source, task)) {
 		if err := u.recordGap(ctx, l, hole, task.Now); err != nil {
 			return err
 		}
 	}
-	if !isFinished {
+	return nil
+}
+
+// findSettled returns the part of Task.Released that can no longer become a gap.
+func (u *Uploader) findSettled(task *Task) ids.RangeSet {
+	if !u.audit.isComplete || u.audit.isUrgent {
 		return nil
 	}
-	return u.replaceStart(ctx, l, start{task.ForcedTerm, u.start.expired, task.StartOffset})
+	present := u.listed.Subtract(u.getUnreadable(ErrDamaged)).Subtract(u.audit.unchecked)
+	open := task.Released.Intersect(u.getClaimed()).Subtract(present)
+	return task.Released.Subtract(slices.DeleteFunc(open, func(r ids.Range) bool { return r.First.Offset >= task.StartOffset }))
 }
 
 func (u *Uploader) recordGap(ctx context.Context, l *Log, hole ids.Range, recordedAt time.Time) error {
@@ -268,9 +274,10 @@ func (u *Uploader) publishExtent(source SegmentFinder, task *Task) {
 	claimed, damaged, unchecked := u.getClaimed(), u.getUnreadable(ErrDamaged), u.audit.unchecked.Intersect(u.listed)
 	inherited := u.inherited.Intersect(u.listed).Intersect(claimed).Union(u.listUncopiedLog()) // An inherited gap may have readable objects.
 	extent := wire.ArchiveExtent{
-		Ranges: u.getReadable().Subtract(damaged).Subtract(unchecked), Expired: u.start.expired, ReleasedOffset: u.start.releasedOffset, IsPartial: !u.audit.isComplete,
+		Ranges: u.getReadable().Subtract(damaged).Subtract(unchecked), Expired: u.start.expired, IsPartial: !u.audit.isComplete,
 		Missing: u.listHoles(u.listed, source, task), Damaged: damaged.Intersect(claimed), Cold: u.getUnreadable(ErrCold).Intersect(claimed),
 		Unchecked: unchecked.Intersect(claimed), Inherited: inherited, Fork: u.fork, DuplicateCount: u.duplicateCount,
+		Settled: u.settled, ReleaseEpoch: u.releaseEpoch, Rechecked: u.recheck.finished,
 	}
 	if extent.Refused, extent.Checked = u.getRefused().Intersect(extent.Damaged), u.audit.checked; u.last != nil {
 		extent.First, extent.End, extent.EndTime = u.listed.GetFirst(), u.last.End, time.Unix(0, u.last.UnixNano).UTC()
@@ -292,7 +299,7 @@ func (u *Uploader) publishExtent(source SegmentFinder, task *Task) {
 	if u.expiryError != nil && task.MaxAge > 0 {
 		extent.ExpiryFailure = u.expiryError.Error()
 	}
-	if !reflect.DeepEqual(&extent, u.GetExtent()) {
-		u.extent.Store(&extent)
+	if released := extent.ApplyRelease(task.Now, task.getRelease()); !reflect.DeepEqual(released, u.GetExtent()) {
+		u.extent.Store(released)
 	}
 }

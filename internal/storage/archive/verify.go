@@ -57,11 +57,11 @@ func (l *Log) verify(ctx context.Context, local Source, from ids.Offset, isLate 
 		if err := l.refreshClaim(ctx, &claim, previous, &segment.Segment, err != nil); err != nil {
 			return check, err
 		}
-		addHole(&check, &claim, previous, &segment.Segment)
+		l.addHole(&check, &claim, previous, &segment.Segment)
 		switch {
 		case errors.Is(err, ErrNotFound) && segment.End.Position <= claim.Expired.Position:
 			continue
-		case err != nil && len(claim.GetRanges().Intersect(ids.RangeSet{segment.GetServedRange()})) == 0:
+		case err != nil && len(l.selectLost(&claim, segment.GetServedRange())) == 0:
 			_ = l.handleReadFailure(ctx, &segment.Segment, err) // It must not count as a copy.
 			check.Gaps = append(check.Gaps, wire.ArchiveProblem{First: segment.GetServedRange().First.Offset, End: segment.End.Offset, Reason: "given up, and unreadable"})
 		case err != nil:
@@ -91,13 +91,19 @@ func (l *Log) refreshClaim(ctx context.Context, claim *Claim, previous, next *Se
 	return err
 }
 
+// selectLost returns the part of unreadable that is not given up.
+func (l *Log) selectLost(claim *Claim, unreadable ids.Range) ids.RangeSet {
+	claimed := ids.NewRangeSet(unreadable).Intersect(claim.GetRanges())
+	return claimed.Subtract(l.release.SelectGaps(claimed))
+}
+
 // addHole reports the log between previous, which may be nil, and next.
-func addHole(check *wire.ArchiveCheck, claim *Claim, previous, next *Segment) {
+func (l *Log) addHole(check *wire.ArchiveCheck, claim *Claim, previous, next *Segment) {
 	hole := ids.Range{First: claim.Expired, End: next.Start}
 	if previous != nil {
 		hole.First = previous.End
 	}
-	missing := ids.NewRangeSet(hole).Intersect(claim.GetRanges())
+	missing := l.selectLost(claim, hole)
 	for _, lost := range missing {
 		check.Problems = append(check.Problems, wire.ArchiveProblem{First: lost.First.Offset, End: lost.End.Offset, Reason: "the objects are missing"})
 	}

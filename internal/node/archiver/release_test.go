@@ -1,0 +1,79 @@
+package archiver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// reportExtent makes the coordinator and the plan know extent. The nodes hold all that the archive lacks.
+func (f *fixture) reportExtent(extent *wire.ArchiveExtent) {
+	f.sendResult(extent, wire.ArchiveFailure{})
+	f.advance(0)
+	archive := f.Plan.Find(topology.ArchiveHolder)
+	archive.Holder = f.DescribeHolder(f.Configuration, nil)
+	archive.Held = ids.NewSuffix(ids.Point{}).Subtract(archive.Has)
+}
+
+func (f *fixture) commitRelease(t *testing.T, end int) (omittedCount int) {
+	t.Helper()
+	release, omittedCount := f.DescribeRelease(&f.Cluster, newPoint(end))
+	f.commitChange(t, topology.Change{Kind: topology.KindSkipArchive, Offset: release.Offset, Lost: release.Ranges})
+	f.advance(0)
+	return omittedCount
+}
+
+func TestReleaseNamesWhatTheArchiveLacks(t *testing.T) {
+	f := newHoldingFixture()
+	f.reportExtent(&wire.ArchiveExtent{
+		Ranges: newRanges(0, 10, 30, 110, 120, 150), End: newPoint(150), Missing: newRanges(10, 20), Cold: newRanges(20, 30, 110, 120),
+	})
+	f.commitRelease(t, 200)
+	require.Equal(t, "Released", f.Configuration.Archive.Released, newRanges(10, 20, 110, 120, 150, 200))
+	require.Equal(t, "missing log before the uploader's next report", f.GetStatus(f.now, &f.Cluster).Extent.Missing, nil)
+	f.commitRelease(t, 300)
+	require.Equal(t, "Released after a second release", f.Configuration.Archive.Released, newRanges(10, 20, 110, 120, 150, 300))
+}
+
+func TestManyLossesDoNotKeepAReleaseFromFreeingTheDisks(t *testing.T) {
+	f, extent := newHoldingFixture(), &wire.ArchiveExtent{End: newPoint(1000)}
+	f.Plan.Assignments[0].Has = ids.NewSuffix(newPoint(500))
+	for position := 0; position < 1000; position += 2 {
+		extent.Missing = append(extent.Missing, newRanges(position, position+1)...)
+		extent.Ranges = append(extent.Ranges, newRanges(position+1, position+2)...)
+	}
+	f.reportExtent(extent)
+	for end := 2000; end < 2005; end++ { // The store records none of them.
+		require.Equal(t, "whether losses are omitted", f.commitRelease(t, end) > 0, true)
+		held := ids.RangeSet{{First: newPoint(500), End: newPoint(end)}}.Subtract(extent.Ranges)
+		require.Equal(t, "held log that is not released", held.Subtract(f.Configuration.Archive.Released), nil)
+	}
+	intact := extent.Ranges.Subtract(ids.NewSuffix(newPoint(500)))
+	require.Equal(t, "released log that only the archive has", intact.Intersect(f.Configuration.Archive.Released), nil)
+}
+
+func TestOnlyAReportOfTheLastReleaseSettlesIt(t *testing.T) {
+	f := newHoldingFixture()
+	f.reportExtent(&wire.ArchiveExtent{Ranges: newRanges(0, 150), End: newPoint(150)})
+	f.commitRelease(t, 200)
+	epoch := f.Configuration.Archive.ReleaseEpoch
+	for _, test := range []struct {
+		settled  ids.RangeSet
+		epoch    ids.Epoch
+		duration time.Duration
+		expected ids.RangeSet
+	}{
+		{newRanges(150, 200), epoch - 1, 0, newRanges(150, 200)},
+		{newRanges(150, 170), epoch, 0, newRanges(150, 200)},
+		{newRanges(150, 170), epoch, partialSettleInterval, newRanges(170, 200)},
+		{newRanges(150, 200), epoch, 0, nil},
+	} {
+		f.sendResult(&wire.ArchiveExtent{Settled: test.settled, ReleaseEpoch: test.epoch}, wire.ArchiveFailure{})
+		f.commitDueChange(t, test.duration)
+		require.Equal(t, "Released", f.Configuration.Archive.Released, test.expected)
+	}
+}

@@ -1,0 +1,65 @@
+# Facts about the archive are in the configuration
+
+## The problem
+
+Five open bugs had one cause. What the cluster knew about its archive was in the store, which may refuse writes, or in the ledger, which is stored about 1 s late and is dropped by an override.
+
+| Bug | The fact | Where it was |
+|---|---|---|
+| [The hold of a bad object was dropped](bugs/bug-restart-ends-hold-of-bad-object.md) | Which objects are suspected | The ledger |
+| The hold of a stalled read was prolonged | How far their check had come | The uploader's memory |
+| [A release gave up later losses, and a gap counted as missing](bugs/bug-unrecorded-gap.md) | Which log was given up | An offset, which the uploader turned into ranges when it could first write |
+| [A second identity](bugs/bug-overridden-primary-replaces-archive-identity.md) | Which ID is the archive's | Whoever wrote the store first |
+
+## Released log
+
+`archive release`, `archive_on_full = gap` and the start of an archive now commit ranges in `Archive.Released`: the known losses, the log that the nodes hold because its object is unreadable, and the log after the archive's end.
+The primary computes them, since after a restart in an outage only its ledger knows that end. A hole outside them is a loss, whenever it appears.
+
+| Option | Why not |
+|---|---|
+| Commit only the archive's end beside the offset | It does not say which older objects were already lost. |
+| The operator commits the offset, and the primary the ranges later | An object that is lost in between is given up too, and the operator confirms nothing definite. |
+| Keep every gap in the configuration for ever | It has no bound, and a restore without a cluster needs the records in the store anyway. |
+| **Keep a range until the store has that log or a record of its gap** | Chosen. The uploader reports that part as settled, and the primary removes it. The field is normally empty. |
+
+A report settles only the release whose epoch it names. Otherwise an old report could remove a range that was just released again.
+
+A change is limited to 8 KiB, so one release has 32 ranges, and 64 can be pending. Held log takes at most 8, and is merged to fit: many scattered losses must not keep a release from freeing a disk.
+Log that only the archive has is never merged into a range of losses. Further losses stay reported, and the plan says to run the command again.
+
+If no extent and no ledger survive, as after an override in an outage, nobody knows where the archive ends. The release then names all log that the nodes hold for it.
+
+## Suspected log
+
+`Archive.Suspected` is the log that a member has and whose object may be unreadable. The primary derives it at each tick, and commits a failure at once. The read that failed waits up to 1 s for that commit, and `verify` 5 s.
+A new primary holds that log, and has its uploader read one of those objects in each pass. The primary subtracts each result, and commits the rest every 5 s, so neither a new uploader nor a new primary starts again.
+
+- Only log of a member is listed, since nothing else can be held. That also bounds what is read again when more than 32 ranges are merged.
+- A stalled read is no evidence yet, and a slow store stalls every read. Committing each would cost an epoch a second, so stalls share the interval of 5 s.
+- A node's report has 128 failures. Further ones used to depend on a marker; they are now merged into one range that is read again.
+- Without a witness majority the primary still holds the log from memory, the reporter repeats its report, and `verify` warns.
+
+This replaced the archive's `damaged` entry in the ledger with its rules for overrides and asynchronous standbys, the orphans and stalls in the orders, the split of merged suspects in the uploader, and the released offset in `starts/`.
+
+**The markers in `suspects/` stay.** The plan was to delete them. But they are the only record of a damaged object that no member has, whose number has no bound, and `archive show` needs them without a cluster.
+They are also the only route for a node that is cut off from the primary. No hold of a connected node's report depends on them any more.
+
+## The identity
+
+| Option | Why not |
+|---|---|
+| Derive the ID from the cluster and the epoch, or commit a random one before any node reaches the store | Each machine's own directory at that path would then get the same ID, and pass for the archive. |
+| More checks before a node creates an identity | Two were there already. An emptied store looks new to any check. |
+| **Store a proposal, commit its ID, and write the identity only from the configuration** | Chosen. A stale node can write only a proposal, which binds nobody. Both checks are deleted. |
+
+A node that still knows an earlier archive at the same URL has an agreed ID too. So an identity has the epoch of its writer, and a node replaces an older one in the store that it has used before.
+
+## What was wrong on the way
+
+- The primary first called a report held before it had added that report to the set that it compared with the configuration. The simulator's scenarios passed, because the commit followed within a tick; a unit test that withholds the commit failed.
+- The first bound for a release was 256 ranges, which no change can carry.
+
+## Checks
+
+The simulator now also releases the archive's hold in outages of the store. It fails if the store records a gap with a record that no configuration has released, or if either field is not empty in the end.

@@ -1,0 +1,9 @@
+# A lost S3 response was reported as a second uploader
+
+- **Found by:** a test with a proxy that drops the responses to successful uploads.
+- **Symptom:** `check` warned with `archive_second_uploader`, although one node had uploaded.
+- **Cause:** the library repeats the conditional request, and gets 412 for its own object. Each such answer counted as another process's work.
+- **Fix:** each object has a random ID of the writing process in its metadata. An existing object counts only if a `HEAD` shows another ID. In a directory, a repeated `link` over NFS is recognized by its inode; that has no test.
+- **Rejected:** ignoring a 412 after a retry of the library. A proxy may repeat a request too, and the first attempt then gets the 412.
+- **Cost:** one request for each object that exists already. Behind a proxy that removes metadata, a second uploader is not reported; it does no harm.
+- **Test:** `archive.TestS3Store`, "a repeated commit is no second uploader" and "another process is a second uploader".

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+)
+
+// Only n6 has the older object's log, and it shortens its window after the release.
+func TestObjectThatIsLostAfterAReleaseIsStillHeld(t *testing.T) {
+	for name, interrupt := range map[string]func(*scenario){"one term": func(*scenario) {}, "restart": (*scenario).restartEveryNode} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, useArchiveForever, func(c *scenario) {
+				c.setOwnWindow(c.n6, "until_trim")
+				position := ids.Position(c.writeHistory(32<<10)) + 1
+				c.writeHistory(128 << 10)
+				c.runFor(2 * time.Second)
+				segment := c.findObject(position)
+				c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+				c.writeHistory(64 << 10)
+				interrupt(c)
+				c.waitForWrites()
+				c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
+				c.deleteSegments(func(stored archive.Segment) bool { return stored.Key == segment.Key })
+				c.waitFor("only the deleted object is missing", func() bool {
+					extent := c.getArchiveStatus().Extent
+					return extent != nil && slices.Equal(extent.Missing, ids.RangeSet{segment.GetRange()})
+				})
+				c.setOwnWindow(c.n6, "default")
+				c.runFor(3 * time.Second)
+				first := c.n6.getNode().first
+				c.require(first <= segment.Start.Position, "the log of n6 starts at position %d, expected %d", first, segment.Start.Position)
+				c.store.faultyUntil = c.now
+				c.waitFor("n6 has released the segment", func() bool { return c.n6.getNode().first >= segment.End.Position })
+				c.findObject(position)
+				c.waitFor("the release is settled", func() bool { return len(c.getNewest().Archive.Released) == 0 })
+			})
+		})
+	}
+}
+
+// After the restart, only the ledger knows where the archive ends.
+func TestReleaseInAnOutageStartsAtTheArchivesEnd(t *testing.T) {
+	runScenario(t, useArchiveForever, func(c *scenario) {
+		c.setOwnWindow(c.n6, "until_trim")
+		archived := ids.Position(c.writeHistory(128 << 10))
+		c.runFor(4 * time.Second)
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), c.now+time.Hour
+		c.writeHistory(64 << 10)
+		c.runFor(2 * time.Second)
+		c.restartEveryNode()
+		c.waitForWrites()
+		c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
+		released := c.getNewest().Archive.Released
+		c.require(len(released) == 1 && released[0].First.Position >= archived, "Released is %+v, expected one range after %d", released, archived)
+		c.store.faultyUntil = c.now
+		c.waitFor("the release is settled", func() bool { return len(c.getNewest().Archive.Released) == 0 })
+	})
+}
+
+func TestLogOfABadObjectIsHeldWithoutWitnessesAndCommittedOnTheirReturn(t *testing.T) {
+	runScenario(t, giveWindowOf512KiB, func(c *scenario) {
+		segment := c.archiveOlderLog()
+		c.flipObjectBit(segment.Key)
+		c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+		applyToEach(c.witnesses, (*host).cutPower)
+		c.requireFailedRead(c.sync1, segment)
+		c.writeHistory(512 << 10)
+		c.runFor(2 * time.Second)
+		worker := c.sync1.getNode().core.GetArchiver()
+		c.require(worker.HasUnheldSuspects(), "sync1 takes its report for committed without a witness")
+		applyToEach(c.witnesses, (*host).startProcess)
+		c.waitFor("the hold is committed", func() bool { return !worker.HasUnheldSuspects() })
+		c.restartEveryNode()
+		c.store.faultyUntil = c.now
+		c.requireReplacementBeforeRelease(segment)
+		c.waitFor("no log is suspected", func() bool { return len(c.getNewest().Archive.Suspected) == 0 })
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
+	})
+}
