@@ -95,12 +95,9 @@ func runPlan(ctx context.Context, chosen options, output io.Writer) (err error) 
 	defer func() { _ = os.Remove(r.logDirectory) }() // It fails if a job has left its logs.
 
 	r.runStages(ctx)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	err = r.report.printSummary(len(r.cores))
+	err = errors.Join(context.Cause(ctx), r.report.printSummary(len(r.cores)))
 	if r.updatesDurations {
-		r.durations.update(r.report.results, r.filter.String() == "")
+		r.durations.update(r.report.results, r.filter.String() == "" && ctx.Err() == nil)
 		err = errors.Join(err, r.durations.save(r.getDurationsPath()))
 	}
 	return err

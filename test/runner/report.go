@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	slowestJobCount = 20
+	slowestJobCount  = 20
+	progressJobCount = 100
 	// A failed test prints its message first, and then the end of each process's log.
 	maxHeadLineCount = 300
 	maxTailLineCount = 1000
@@ -48,6 +49,11 @@ func (r *report) add(outcome *result) {
 			shortenText(outcome.output, maxHeadLineCount, maxTailLineCount))
 	case !outcome.isMeasured:
 		fmt.Fprintf(r.output, "ok   %s (%s)\n", outcome.name, outcome.measurement)
+	case len(outcome.skippedTests) > 0:
+		fmt.Fprintf(r.output, "skip %s: %s\n", outcome.name, strings.Join(outcome.skippedTests, ", "))
+	}
+	if len(r.results)%progressJobCount == 0 {
+		r.printStage(fmt.Sprintf("%d jobs have ended", len(r.results)))
 	}
 }
 

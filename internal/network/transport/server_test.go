@@ -64,11 +64,11 @@ func TestBadHelloIsExplainedOnBothSides(t *testing.T) {
 		// The hello of commit c337096ee795.
 		{rawFrame("\x48\x00\x00\x00\x01" + `{"protocol":1,"cluster":"ABCDEFGHIJKLMNOPQRSTUVWXYZ","service":"client"}`), wire.CodeIncompatible, "app speaks protocol version 1, but main-1 speaks version 2; upgrade the older one"},
 		// Servers of commit 9caaa5da337e, whose Ship and Ack have other fields. Its clients are still served.
-		{&wire.Hello{Protocol: 3, Cluster: server.Cluster, Service: wire.ServiceReplication}, wire.CodeIncompatible, "app speaks protocol version 3, but main-1 speaks version 5"},
-		{&wire.Hello{Protocol: 3, Cluster: server.Cluster, Service: wire.ServiceControl}, wire.CodeIncompatible, "app speaks protocol version 3, but main-1 speaks version 5"},
+		{&wire.Hello{Protocol: 3, Cluster: server.Cluster, Service: wire.ServiceReplication}, wire.CodeIncompatible, "app speaks protocol version 3, but main-1 speaks version 6"},
+		{&wire.Hello{Protocol: 3, Cluster: server.Cluster, Service: wire.ServiceControl}, wire.CodeIncompatible, "app speaks protocol version 3, but main-1 speaks version 6"},
 		// Servers of commit fe98d9d.
-		{&wire.Hello{Protocol: 4, Cluster: server.Cluster, Service: wire.ServiceReplication}, wire.CodeIncompatible, "app speaks protocol version 4, but main-1 speaks version 5"},
-		{&wire.Hello{Protocol: 4, Cluster: server.Cluster, Service: wire.ServiceControl}, wire.CodeIncompatible, "app speaks protocol version 4, but main-1 speaks version 5"},
+		{&wire.Hello{Protocol: 4, Cluster: server.Cluster, Service: wire.ServiceReplication}, wire.CodeIncompatible, "app speaks protocol version 4, but main-1 speaks version 6"},
+		{&wire.Hello{Protocol: 4, Cluster: server.Cluster, Service: wire.ServiceControl}, wire.CodeIncompatible, "app speaks protocol version 4, but main-1 speaks version 6"},
 		{&wire.Hello{Protocol: wire.ClientProtocolVersion, Cluster: "OTHER", Service: wire.ServiceClient}, wire.CodeWrongCluster, "but main-1 belongs to cluster"},
 		{&wire.Hello{Protocol: wire.ProtocolVersion, Cluster: server.Cluster, Service: "backup"}, wire.CodeForbidden, "does not offer"},
 		{wire.Signal(wire.TypeGetBounds), wire.CodeMalformed, "expected a hello"},
