@@ -103,10 +103,16 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 	if err != nil {
 		return nil, err
 	}
+	newDisk := ids.NewDiskID()
 	err = h.store.ListLogs()[0].RunEssentialWrite(func() (err error) {
-		h.identities, err = replication.LoadIdentity(h.store.GetFS(), process.DataDirectory, process.Cluster, process.Name, ids.NewDiskID())
+		h.identities, err = replication.LoadIdentity(h.store, process.Cluster, process.Name, newDisk)
 		return err
 	})
+	logs := h.store.ListLogs()
+	identities := make([]replication.Identity, len(logs))
+	for index := 0; err == nil && index < len(logs); index++ {
+		identities[index], err = h.identities.GetIdentity(logs[index].GetID())
+	}
 	if err == nil {
 		err = h.openPollers()
 	}
@@ -114,8 +120,8 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		return nil, errors.Join(err, h.store.Close())
 	}
 	h.startedAt = clock.Now()
-	for _, log := range h.store.ListLogs() {
-		h.replicas[log.GetID()] = h.newReplica(log)
+	for index, log := range logs {
+		h.replicas[log.GetID()] = h.newReplica(log, identities[index])
 	}
 	h.hub = h.newLinkHub()
 	return h, nil

@@ -31,7 +31,7 @@ func (n *testNode) restart(fileSystem vfs.FS, logCount ids.LogID, idleLogTimeout
 	n.stop()
 	store := must(wal.OpenStore(wal.Options{FS: fileSystem, Directory: n.process.DataDirectory}))(t)
 	for id := range logCount {
-		must(store.OpenLog(id))(t)
+		must(store.CreateLog(id))(t)
 	}
 	require.NoError(t, store.Close())
 	host := must(openHost(n.process, slog.New(slog.DiscardHandler), fileSystem))(t)

@@ -50,14 +50,14 @@ type Replica struct {
 	locationChanged wait.Broadcast
 }
 
-func (h *Host) newReplica(log *wal.Log) *Replica {
+func (h *Host) newReplica(log *wal.Log, identity replication.Identity) *Replica {
 	process := h.process
 	r := &Replica{host: h, disk: replication.Disk{Log: log, Identities: h.identities, Archive: h.newArchiveAccess(log)}, stopYielding: func() {}}
 	r.core = replication.NewNode(replication.Options{
 		Self:               wire.Endpoint{Name: process.Name, Address: process.Address},
 		Boot:               h.boot,
 		Disk:               h.identities.GetDiskID(),
-		Identity:           h.identities.GetIdentity(log.GetID()),
+		Identity:           identity,
 		Witnesses:          process.Witnesses,
 		Log:                log,
 		SavedPointInterval: savedPointInterval,

@@ -129,7 +129,7 @@ func TestSecondLossOfRestoredLogIsRecorded(t *testing.T) {
 	})
 }
 
-// Every node restarts with the node.json that it had minutes ago, as if no later write of that file had succeeded.
+// Every node restarts with the metadata that it had minutes ago, as if no later write of that file had succeeded.
 func TestStaleAgesRecordNoLoss(t *testing.T) {
 	window := topology.HistoryWindow{Age: 150 * time.Second}
 	runScenario(t, func(p *parameters) { p.ownWindows = []topology.HistoryWindow{window} }, func(c *scenario) {

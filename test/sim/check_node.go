@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"encoding/json"
 	"errors"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -78,10 +77,7 @@ func (n *nodeShell) checkStoredEpoch() {
 		return
 	}
 	var err error
-	n.storedIdentity = replication.Identity{}
-	n.host.disk.inspect(func() {
-		err = vfs.ReadDocument(n.host.disk.memory, filepath.Join(dataDirectory, "node.json"), replication.IdentityFormatVersion, &n.storedIdentity)
-	})
+	n.storedIdentity, err = n.host.disk.readIdentity()
 	if err != nil && n.host.hasFlippedBit() {
 		return
 	}
@@ -316,4 +312,14 @@ func (n *nodeShell) checkBackgroundError(err error) {
 	if err != nil && !n.hasEnded && !n.hasSeenIOError && !isNoSpace(err) && !errors.Is(err, wal.ErrDamaged) {
 		n.sim.fail(checkNoHalt, "background work of %s failed: %v", n.boot, err)
 	}
+}
+
+// readIdentity returns what the metadata file has for the replica, which may be nothing.
+func (d *disk) readIdentity() (identity replication.Identity, err error) {
+	var values wal.MetadataValues
+	d.inspect(func() { values, err = wal.ReadMetadata(d.memory, dataDirectory) })
+	if stored := values[wal.FormatLogKey(ids.DefaultLog)]; stored != nil {
+		err = json.Unmarshal(stored, &identity)
+	}
+	return identity, err
 }

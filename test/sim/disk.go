@@ -210,7 +210,9 @@ type diskFaults struct {
 	crashCountdown int
 	// failingOperation, if set, makes the next such call return EIO.
 	failingOperation vfs.Operation
-	hasSeenIOError   bool
+	// refusesMetadata makes every write of the metadata file return EIO.
+	refusesMetadata bool
+	hasSeenIOError  bool
 	// awaitSync, if set, suspends the caller of a sync until the device is done.
 	awaitSync func()
 }
@@ -232,6 +234,9 @@ func (p *process) interceptDiskCall(operation vfs.Operation, path string) error 
 	switch {
 	case p.hasEnded:
 		return fs.ErrClosed // The rest of the step must leave no trace.
+	case p.refusesMetadata && operation == vfs.OperationWrite && strings.HasPrefix(filepath.Base(path), wal.MetadataName):
+		p.hasSeenIOError = true
+		return syscall.EIO
 	case operation == p.failingOperation:
 		p.sim.trace(p.host, "EIO at: %s %s", operation, path)
 		p.failingOperation, p.hasSeenIOError = "", true

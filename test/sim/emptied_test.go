@@ -7,7 +7,6 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // restartEmpty starts the stopped node h with an empty disk.
@@ -40,16 +39,12 @@ func TestEmptiedMemberThatHasCaughtUpIsAppointedWithoutAnOverride(t *testing.T) 
 	})
 }
 
-// readStoredEpoch returns the epoch in node.json, or 0.
-func (d *disk) readStoredEpoch() (epoch ids.Epoch) {
-	d.inspect(func() {
-		var stored replication.Identity
-		err := vfs.ReadDocument(d.memory, dataDirectory+"/node.json", replication.IdentityFormatVersion, &stored)
-		if err == nil && stored.Configuration != nil {
-			epoch = stored.Configuration.Epoch
-		}
-	})
-	return epoch
+// readStoredEpoch returns the epoch in the metadata file, or 0.
+func (d *disk) readStoredEpoch() ids.Epoch {
+	if stored, err := d.readIdentity(); err == nil && stored.Configuration != nil {
+		return stored.Configuration.Epoch
+	}
+	return 0
 }
 
 // The write of its appointment fails, and n1 restarts before the retry, with every saved record.
@@ -66,10 +61,10 @@ func TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart(t *testing.T) {
 			c.witnesses = c.listHosts(kindWitness)
 			primary := c.listHosts(kindNode)[0]
 			c.waitFor("n1 has stored a configuration", func() bool { return primary.disk.readStoredEpoch() > 0 })
-			primary.process.failingOperation = vfs.OperationRename
+			primary.process.refusesMetadata = true
 			c.waitForWrites()
 			c.runFor(500 * time.Millisecond) // The witnesses learn a saved offset. The retry follows the failure by 1 s.
-			c.require(primary.process.hasSeenIOError && primary.disk.readStoredEpoch() == 1, "no write of node.json has failed, or a retry has succeeded")
+			c.require(primary.process.hasSeenIOError && primary.disk.readStoredEpoch() == 1, "no write of the metadata has failed, or a retry has succeeded")
 			primary.killProcess()
 			primary.startProcess()
 			c.waitForNewTerm()

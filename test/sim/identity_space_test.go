@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -16,11 +15,7 @@ func TestNodeWithAFullDiskStoresANewEpochOrReportsTheFailure(t *testing.T) {
 		c.runFor(time.Second) // It frees its spare files.
 		c.fillDisk(c.n5)
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "max_record_bytes", Value: "2MiB"})
-		c.waitFor("n5 has stored the epoch", func() bool {
-			var stored replication.Identity
-			err := vfs.ReadDocument(c.n5.disk.memory, dataDirectory+"/node.json", replication.IdentityFormatVersion, &stored)
-			return err == nil && stored.Configuration.Epoch == c.getNewest().Epoch
-		})
+		c.waitFor("n5 has stored the epoch", func() bool { return c.n5.disk.readStoredEpoch() == c.getNewest().Epoch })
 
 		getError := func() string { return c.n5.getNode().getStatus().MaintenanceError }
 		c.n5.disk.memory.SetCapacity(0)

@@ -38,11 +38,15 @@ func startNode(p *process) error {
 	if err != nil {
 		return err
 	}
-	identities, err := replication.LoadIdentity(store.GetFS(), dataDirectory, clusterID, p.host.Name, ids.DiskID("disk-"+p.boot))
+	identities, err := replication.LoadIdentity(store, clusterID, p.host.Name, ids.DiskID("disk-"+p.boot))
 	if err != nil || p.hasEnded {
 		return err
 	}
 	log := store.ListLogs()[0]
+	identity, err := identities.GetIdentity(log.GetID())
+	if err != nil {
+		return err
+	}
 	n := &nodeShell{process: p, log: log, disk: replication.Disk{Log: log, Identities: identities}, encoder: frames.Encoder{Log: log}}
 	if s.hasSecondLog {
 		if err := n.openSecondLog(store); err != nil || p.hasEnded {
@@ -55,7 +59,7 @@ func startNode(p *process) error {
 		Self:               p.host.Endpoint,
 		Boot:               p.boot,
 		Disk:               identities.GetDiskID(),
-		Identity:           identities.GetIdentity(log.GetID()),
+		Identity:           identity,
 		Witnesses:          p.host.getSeeds(),
 		Log:                log,
 		SavedPointInterval: s.stateStorageInterval,

@@ -22,7 +22,7 @@ type secondLogContent struct {
 
 // openSecondLog checks the recovered log, unless a fault may have cost the disk data.
 func (n *nodeShell) openSecondLog(store *wal.Store) (err error) {
-	if n.secondLog, err = store.OpenLog(secondLogID); err != nil || n.hasEnded {
+	if n.secondLog, err = store.CreateLog(secondLogID); err != nil || n.hasEnded {
 		return err
 	}
 	d, end := n.host.disk, n.secondLog.GetState().End.Position

@@ -239,7 +239,7 @@ func (p *Planner) newLateLocator(c *Cluster) retention.Locator {
 	}
 }
 
-// findReleasedEnd returns the position before which a member has seen the log leave window. Ages from an old node.json can be too low by any amount.
+// findReleasedEnd returns the position before which a member has seen the log leave window. Ages from old metadata can be too low by any amount.
 func (p *Planner) findReleasedEnd(c *Cluster, window topology.HistoryWindow) (end ids.Position) {
 	for _, member := range c.Configuration.Members {
 		released := p.keeper.released

@@ -1,26 +1,35 @@
 package replication
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
-const identityPath, ownerPath = "/node.json", "/log/owner.json"
-
 // loadDiskID starts a node after a power cut, and stores a configuration as it would.
 func loadDiskID(t *testing.T, memory *vfs.Memory, newDisk ids.DiskID) ids.DiskID {
 	t.Helper()
 	memory.Crash()
-	file, err := LoadIdentity(memory, "/", "own", "main-1", newDisk)
+	file, err := openIdentity(memory, "/", "own", newDisk)
 	require.NoError(t, err)
 	require.NoError(t, file.StoreIdentity(ids.DefaultLog, Identity{Cluster: "own", Name: "main-1", Configuration: &topology.Configuration{}}))
 	return file.GetDiskID()
+}
+
+func storeSegment(memory *vfs.Memory) error {
+	log, err := wal.Open(wal.Options{FS: memory, Directory: "/"})
+	if err != nil {
+		return err
+	}
+	batch := record.Seal(new(record.Checkpoint).AppendTo(make([]byte, record.HeaderSize)), record.Header{Kind: record.KindCheckpoint, Term: 1})
+	return errors.Join(log.Append(batch.Bytes), log.Flush(), log.Close())
 }
 
 func TestDiskIDChangesOnlyIfTheLogDirectoryMayHaveBeenReplaced(t *testing.T) {
@@ -29,11 +38,11 @@ func TestDiskIDChangesOnlyIfTheLogDirectoryMayHaveBeenReplaced(t *testing.T) {
 		expected ids.DiskID
 	}{
 		"no change":          {func(*vfs.Memory) error { return nil }, "first"},
-		"deleted node.json":  {func(m *vfs.Memory) error { return m.Remove(identityPath) }, "first"},
-		"corrupt node.json":  {func(m *vfs.Memory) error { return m.FlipBit(identityPath, 8*50) }, "first"},
+		"deleted metadata":   {func(m *vfs.Memory) error { return m.Remove(metadataPath) }, "first"},
+		"corrupt metadata":   {corruptMetadata, "first"},
 		"corrupt owner.json": {func(m *vfs.Memory) error { return m.FlipBit(ownerPath, 8*50) }, "first"},
 		"deleted log":        {func(m *vfs.Memory) error { return m.Remove(ownerPath) }, "second"},
-		"deleted owner.json": {func(m *vfs.Memory) error { return m.Rename(ownerPath, "/log/segment.v1.log") }, "first"},
+		"deleted owner.json": {func(m *vfs.Memory) error { return errors.Join(storeSegment(m), m.Remove(ownerPath)) }, "first"},
 		"log of a peer":      {func(m *vfs.Memory) error { return wal.StoreOwner(m, "/", wal.Owner{Cluster: "own", Disk: "peer"}) }, "peer"},
 	} {
 		memory := vfs.NewMemory(0)
@@ -51,8 +60,10 @@ func newReleasedDirectory(t *testing.T, configuration *topology.Configuration, h
 	t.Helper()
 	memory := vfs.NewMemory(0)
 	identity := map[string]any{"cluster": "own", "name": "main-1", "configuration": configuration, "has_lost_log": hasLostLog}
-	require.NoError(t, memory.MkdirAll("/log"))
-	require.NoError(t, vfs.WriteDocument(memory, identityPath, 4, identity))
+	log, err := wal.Open(wal.Options{FS: memory, Directory: "/"})
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	require.NoError(t, vfs.WriteDocument(memory, legacyPath, 4, identity))
 	require.NoError(t, vfs.WriteDocument(memory, ownerPath, 1, map[string]any{"cluster": "own"}))
 	return memory
 }
@@ -76,9 +87,9 @@ func TestOnlyANewDiskIDNeedsFreeSpace(t *testing.T) {
 	intact, partial := newReleasedDirectory(t, &topology.Configuration{}, false), newReleasedDirectory(t, &topology.Configuration{}, true)
 	intact.SetCapacity(intact.GetUsedBytes())
 	partial.SetCapacity(partial.GetUsedBytes())
-	file, err := LoadIdentity(intact, "/", "own", "main-1", "new")
+	file, err := openIdentity(intact, "/", "own", "new")
 	require.NoError(t, err)
 	require.Equal(t, "the ID", file.GetDiskID(), ids.UpgradedDisk)
-	_, err = LoadIdentity(partial, "/", "own", "main-1", "new")
+	_, err = openIdentity(partial, "/", "own", "new")
 	require.ErrorIs(t, err, syscall.ENOSPC)
 }

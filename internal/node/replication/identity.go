@@ -2,12 +2,12 @@ package replication
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path/filepath"
-	"sync"
+	"sync/atomic"
 
 	"github.com/epochlog/epochlog/internal/node/history"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -18,11 +18,13 @@ import (
 )
 
 const (
-	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger, version 2 no baseline,
-	// version 3 no damage in the ledger, and version 4 no disk IDs.
-	IdentityFormatVersion = 5
+	// IdentityFormatVersion is the version of a node's stored state. Versions 1 to 4 are those of legacyFileName.
+	// Version 1 has no ledger, version 2 no baseline, version 3 no damage in the ledger, and version 4 no disk IDs.
+	IdentityFormatVersion = wal.MetadataFormatVersion
 
-	identityFileName = "node.json"
+	legacyFileName = "node.json"
+	// claimKey is the key of the directoryClaim in the metadata. Each log's key has its Identity.
+	claimKey = "node"
 )
 
 // Identity says whose log a data directory holds. A restarted node trusts neither
@@ -38,37 +40,31 @@ type Identity struct {
 	DiskReplacement    DiskReplacement `json:"disk_replacement,omitzero"`
 }
 
-// identityDocument is the identity of ids.DefaultLog, and those of the directory's other logs.
-type identityDocument struct {
-	Identity
-	Logs map[ids.LogID]Identity `json:"logs,omitempty"`
+// directoryClaim says whose data directory this is.
+type directoryClaim struct {
+	Cluster ids.ClusterID `json:"cluster"`
+	Name    string        `json:"name"`
 	// Disk is a copy of wal.Owner.Disk, for when that is damaged.
 	Disk ids.DiskID `json:"disk,omitempty"`
-	// HasLostLog is only read. Version 4 set it on an emptied disk that had not caught up.
-	HasLostLog bool `json:"has_lost_log,omitempty"`
 }
 
-// IdentityFile stores the identities of all replicas of a host. It is safe for concurrent use.
+// IdentityFile stores the identities of all replicas of a host in its wal.Metadata. It is safe for concurrent use.
 type IdentityFile struct {
-	fs   vfs.FS
-	path string
-	// writeMutex serializes the writes, and guards storedCount.
-	writeMutex sync.Mutex
-	// mutex guards document and changeCount.
-	mutex                    sync.Mutex
-	document                 identityDocument
-	changeCount, storedCount uint64
+	store *wal.Store
+	claim directoryClaim
+	// isLegacyFileGone is set once the metadata is durable, and the file that it replaces was removed.
+	isLegacyFileGone atomic.Bool
 }
 
-// LoadIdentity reads the identity of directory, and claims an unclaimed one, whose ID is then newDisk.
-// It refuses a directory of another cluster or node, and a log of another cluster.
-func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, name string, newDisk ids.DiskID) (*IdentityFile, error) {
-	file := &IdentityFile{fs: fileSystem, path: filepath.Join(directory, identityFileName)}
-	identity := &file.document
-	readError := vfs.ReadDocument(fileSystem, file.path, IdentityFormatVersion, identity)
-	if readError == nil && (identity.Cluster != cluster || identity.Name != name) {
+// LoadIdentity reads the identities in store, and claims an unclaimed directory, whose ID is then newDisk. It refuses
+// a directory of another cluster or node, and a log of another cluster. After an error, it can be repeated with the same newDisk.
+func LoadIdentity(store *wal.Store, cluster ids.ClusterID, name string, newDisk ids.DiskID) (*IdentityFile, error) {
+	fileSystem, directory := store.GetFS(), store.GetDataDirectory()
+	file := &IdentityFile{store: store}
+	changes, readError := file.readClaim()
+	if claim := file.claim; readError == nil && (claim.Cluster != cluster || claim.Name != name) {
 		return nil, fmt.Errorf("data directory %s belongs to node %s of cluster %s, not to node %s of cluster %s",
-			directory, identity.Name, identity.Cluster, name, cluster)
+			directory, claim.Name, claim.Cluster, name, cluster)
 	}
 	owner, err := wal.LoadOwner(fileSystem, directory, cluster)
 	// An unreadable or corrupt file is replaced only if the log shows whose directory this is.
@@ -76,24 +72,23 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 		owner.Cluster != "" && (vfs.IsUnreadable(readError) || errors.Is(readError, envelope.ErrCorrupt))
 	switch {
 	case err != nil:
-	case isLost:
-		*identity = identityDocument{Identity: Identity{Cluster: cluster, Name: name}}
-	case readError == nil:
-		err = fileSystem.SyncDirectory(directory) // A killed process may have left its rename unsynced.
-	default:
-		err = readError
-	}
-	if err != nil {
 		return nil, err
+	case isLost:
+		file.claim = directoryClaim{Cluster: cluster, Name: name}
+	case readError != nil:
+		return nil, readError
 	}
 	isLogMissing, err := wal.IsLogMissing(fileSystem, directory)
 	if err != nil {
 		return nil, err
 	}
-	disk := cmp.Or(owner.Disk, identity.findDiskID(isLogMissing), newDisk)
-	if identity.Disk != disk {
-		identity.Disk = disk
-		err = file.StoreIdentity(ids.DefaultLog, identity.Identity)
+	disk := cmp.Or(owner.Disk, file.claim.Disk, newDisk)
+	if isLogMissing { // The directory may have been emptied.
+		disk = newDisk
+	}
+	if file.claim.Disk != disk || store.GetMetadata().GetLoadError() != nil {
+		file.claim.Disk = disk
+		err = file.commit(claimKey, file.claim, changes)
 	}
 	if err == nil && owner.Disk != disk {
 		err = wal.StoreOwner(fileSystem, directory, wal.Owner{Cluster: cluster, Disk: disk})
@@ -104,58 +99,66 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 	return file, err
 }
 
-// findDiskID returns the ID of a directory whose wal.Owner has none, or "" if it may have been emptied.
-func (d *identityDocument) findDiskID(isLogMissing bool) ids.DiskID {
-	switch {
-	case isLogMissing:
-		return ""
-	case d.Disk == "" && d.Configuration != nil && !d.HasLostLog:
-		return ids.UpgradedDisk
-	default:
-		return d.Disk
+// readClaim sets f.claim, and returns the values that the metadata has yet to take from legacyFileName.
+func (f *IdentityFile) readClaim() (changes wal.MetadataValues, err error) {
+	metadata, changes := f.store.GetMetadata(), wal.MetadataValues{}
+	if stored := metadata.GetValue(claimKey); stored != nil {
+		return changes, json.Unmarshal(stored, &f.claim)
 	}
+	if err := metadata.GetLoadError(); errors.Is(err, envelope.ErrCorrupt) {
+		return changes, err
+	}
+	var legacy struct {
+		Identity
+		// HasLostLog is set on an emptied disk that has not caught up.
+		HasLostLog bool `json:"has_lost_log"`
+	}
+	if err := vfs.ReadDocument(f.store.GetFS(), f.getLegacyPath(), IdentityFormatVersion, &legacy); err != nil {
+		return changes, err
+	}
+	f.claim = directoryClaim{Cluster: legacy.Cluster, Name: legacy.Name}
+	if legacy.Configuration != nil && !legacy.HasLostLog {
+		f.claim.Disk = ids.UpgradedDisk
+	}
+	changes[wal.FormatLogKey(ids.DefaultLog)], err = json.Marshal(legacy.Identity)
+	return changes, err
+}
+
+func (f *IdentityFile) getLegacyPath() string {
+	return filepath.Join(f.store.GetDataDirectory(), legacyFileName)
 }
 
 // GetDiskID returns the ID of the data directory, which all its logs share.
-func (f *IdentityFile) GetDiskID() ids.DiskID { return f.document.Disk }
+func (f *IdentityFile) GetDiskID() ids.DiskID { return f.claim.Disk }
 
 // GetIdentity returns the last identity of log, or that of a new replica.
-func (f *IdentityFile) GetIdentity(log ids.LogID) Identity {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if log == ids.DefaultLog {
-		return f.document.Identity
+func (f *IdentityFile) GetIdentity(log ids.LogID) (Identity, error) {
+	identity := Identity{Cluster: f.claim.Cluster, Name: f.claim.Name}
+	if stored := f.store.GetMetadata().GetValue(wal.FormatLogKey(log)); stored != nil {
+		if err := json.Unmarshal(stored, &identity); err != nil {
+			return Identity{}, fmt.Errorf("decode the identity of log %d in %s: %w", log, f.store.GetDataDirectory(), err)
+		}
 	}
-	return cmp.Or(f.document.Logs[log], Identity{Cluster: f.document.Cluster, Name: f.document.Name})
+	return identity, nil
 }
 
 // StoreIdentity durably replaces the identity of log. Concurrent calls share a write.
 func (f *IdentityFile) StoreIdentity(log ids.LogID, identity Identity) error {
-	f.mutex.Lock()
-	switch {
-	case log == ids.DefaultLog:
-		f.document.Identity = identity
-	case f.document.Logs == nil:
-		f.document.Logs = map[ids.LogID]Identity{log: identity}
-	default:
-		f.document.Logs[log] = identity
-	}
-	f.changeCount++
-	f.mutex.Unlock()
+	return f.commit(wal.FormatLogKey(log), identity, wal.MetadataValues{})
+}
 
-	f.writeMutex.Lock()
-	defer f.writeMutex.Unlock()
-	f.mutex.Lock()
-	document, changeCount := identityDocument{Identity: f.document.Identity, Logs: maps.Clone(f.document.Logs), Disk: f.document.Disk}, f.changeCount
-	f.mutex.Unlock()
-	if changeCount == f.storedCount {
-		return nil
+// commit stores value under key, together with changes.
+func (f *IdentityFile) commit(key string, value any, changes wal.MetadataValues) (err error) {
+	if changes[key], err = json.Marshal(value); err != nil {
+		return err
 	}
-	err := vfs.WriteDocument(f.fs, f.path, IdentityFormatVersion, document)
-	if err == nil {
-		f.storedCount = changeCount
+	if err := f.store.GetMetadata().Commit(changes); err != nil {
+		return err
 	}
-	return err
+	if !f.isLegacyFileGone.Swap(true) {
+		_ = f.store.GetFS().Remove(f.getLegacyPath()) // It is not read while the metadata exists, and the next process tries again.
+	}
+	return nil
 }
 
 func (i *Identity) getEpoch() ids.Epoch {

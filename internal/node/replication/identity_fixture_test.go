@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // Every release must read the identity that earlier ones stored.
@@ -15,11 +15,16 @@ func TestIdentityFixtureLoads(t *testing.T) {
 	if err := os.CopyFS(directory, os.DirFS("testdata/v1")); err != nil {
 		t.Fatal(err)
 	}
-	file, err := LoadIdentity(vfs.OS, directory, "fixture", "main-2", "new")
+	store, err := wal.OpenStore(wal.Options{Directory: directory})
 	if err != nil {
 		t.Fatal(err)
 	}
-	identity := file.GetIdentity(ids.DefaultLog)
+	defer store.Close()
+	file, err := LoadIdentity(store, "fixture", "main-2", "new")
+	if err != nil {
+		t.Fatal(err)
+	}
+	identity := requireIdentity(t, file, ids.DefaultLog)
 	configuration := identity.Configuration
 	actual := []any{int(identity.Member), int(configuration.Epoch), configuration.Members[1].Address, len(configuration.Witnesses), configuration.Policy.History.Bytes}
 	if expected := []any{2, 1, "main-2:7400", 1, int64(1 << 30)}; !reflect.DeepEqual(actual, expected) {

@@ -37,10 +37,11 @@ func newKindFixture(t *testing.T) *kindFixture {
 		[]topology.Witness{{Name: "witness", Site: "main", Address: "witness:1"}}, policy)
 	require.NoError(t, err)
 	memory := vfs.NewMemory(1)
-	log, err := wal.Open(wal.Options{FS: memory, Directory: "/data", CacheBytes: 1 << 20})
+	store, err := wal.OpenStore(wal.Options{FS: memory, Directory: "/data", CacheBytes: 1 << 20})
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = log.Close() })
-	identities, err := LoadIdentity(log.GetFS(), "/data", "cluster", "node", "new")
+	log := store.ListLogs()[0]
+	t.Cleanup(func() { _ = store.Close() })
+	identities, err := LoadIdentity(store, "cluster", "node", "new")
 	require.NoError(t, err)
 	f := &kindFixture{t: t, now: time.Unix(1, 0), log: log, disk: Disk{Log: log, Identities: identities}, configuration: *genesis}
 	f.startTerm()

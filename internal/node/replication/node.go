@@ -35,7 +35,7 @@ type Options struct {
 	Boot ids.BootID
 	// Disk is the result of IdentityFile.GetDiskID.
 	Disk ids.DiskID
-	// Identity is what LoadIdentity returned.
+	// Identity is the result of IdentityFile.GetIdentity.
 	Identity Identity
 	// Witnesses are asked for the configuration until one is confirmed.
 	Witnesses []wire.Endpoint

@@ -81,6 +81,8 @@ type journal struct {
 	filledBytes int64
 	// recovered is what the ring had at the start. It has pages only for the logs that are not open.
 	recovered journalImage
+	// deletedGenerations holds the last generation of each log that this process has deleted.
+	deletedGenerations map[ids.LogID]journalGeneration
 
 	// The other fields belong to the caller of StartJournalWrite.
 	// live holds the writes that the segments may lack, oldest first. The next one starts at nextOffset.

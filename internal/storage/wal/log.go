@@ -31,8 +31,8 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the log directory, stored in its manifest.
-	FormatVersion = 5
+	// FormatVersion is the version of the log directory, stored in its manifest. Version 6 has the layout of 5, and a metadata file.
+	FormatVersion = 6
 	// DefaultCacheBytes holds a whole segment of the default size.
 	DefaultCacheBytes = 96 << 20
 	// DefaultReserveBytes leaves room for appends that were already accepted

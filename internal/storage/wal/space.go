@@ -92,7 +92,7 @@ func (s *Store) refreshSpace() error {
 	if err != nil {
 		return err
 	}
-	volumeFreeBytes += s.ballast.getAllocatedBytes()
+	volumeFreeBytes += s.ballast.getAllocatedBytes() + s.metadata.growthBytes.Load()
 	appendedBytes, reclaimableBytes := s.appendedBytes.Load(), int64(0)
 	for index, l := range s.logs {
 		headroom, reclaimable := l.measureSpace(stored[index])

@@ -46,10 +46,13 @@ type settings struct {
 // GetFS returns the file system through which the node's other files must be written, so that GetDiskProgress covers them.
 func (s *settings) GetFS() vfs.FS { return s.fs }
 
+// GetDataDirectory returns Options.Directory.
+func (s *settings) GetDataDirectory() string { return s.dataDirectory }
+
 // GetDiskProgress returns vfs.Monitor.GetProgressCount, without I/O.
 func (s *settings) GetDiskProgress() uint64 { return s.fs.GetProgressCount() }
 
-// Store is a locked data directory: its logs, and the journal, cache capacity and free
+// Store is a locked data directory: its logs, and the journal, metadata, cache capacity and free
 // space that they share. It is safe for concurrent use. See journal/host-store.md.
 type Store struct {
 	settings
@@ -58,15 +61,18 @@ type Store struct {
 	lock       io.Closer
 	journal    journal
 	ballast    ballast
+	metadata   *Metadata
 	// isSecondRecovery is set after errReadAgain.
 	isSecondRecovery bool
 	// appendedBytes counts the appends of all logs.
 	appendedBytes    atomic.Int64
 	maintenanceError atomic.Pointer[error]
 
-	// mutex serializes OpenLog, Maintain and Close, and is acquired before any mutex of a log.
+	// mutex serializes CreateLog, DeleteLog, Maintain and Close, and is acquired before any mutex of a log.
 	mutex sync.Mutex
 	logs  []*Log
+	// hasCurrentFormat is set by raiseFormatVersion.
+	hasCurrentFormat bool
 }
 
 // OpenStore locks the data directory and recovers all its logs, of which ids.DefaultLog always
@@ -96,6 +102,7 @@ func newStore(options Options, isSecondRecovery bool) *Store {
 		isSecondRecovery: isSecondRecovery,
 	}
 	s.journal.path, s.journal.size = filepath.Join(s.directory, journalName), cmp.Or(options.JournalBytes, DefaultJournalBytes)
+	s.journal.deletedGenerations = map[ids.LogID]journalGeneration{}
 	if s.runTasks = options.RunTasks; s.runTasks == nil {
 		s.runTasks = runInTurn
 	}
@@ -124,7 +131,10 @@ func (s *Store) recoverLogs() (err error) {
 	if err := s.loadJournal(); err != nil {
 		return err
 	}
-	if _, err := s.OpenLog(ids.DefaultLog); err != nil {
+	if err := s.loadMetadata(); err != nil {
+		return err
+	}
+	if err := s.openLog(s.newLog(ids.DefaultLog)); err != nil {
 		return err
 	}
 	names, err := s.fs.List(s.directory)
@@ -137,15 +147,6 @@ func (s *Store) recoverLogs() (err error) {
 	return err
 }
 
-// recoverSubdirectory skips a log whose creation was interrupted, because finishing that needs free space.
-func (s *Store) recoverSubdirectory(id ids.LogID) error {
-	names, err := s.fs.List(filepath.Join(s.directory, formatSubdirectory(id)))
-	if err == nil && slices.ContainsFunc(names, func(name string) bool { return name != manifestName+".tmp" }) {
-		_, err = s.OpenLog(id)
-	}
-	return err
-}
-
 func formatSubdirectory(id ids.LogID) string {
 	if id == ids.DefaultLog {
 		return ""
@@ -153,27 +154,34 @@ func formatSubdirectory(id ids.LogID) string {
 	return fmt.Sprintf(logDirectoryFormat, id)
 }
 
-// OpenLog returns the log with id, which it creates if the store has none.
-func (s *Store) OpenLog(id ids.LogID) (*Log, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.lock == nil {
-		return nil, ErrClosed
-	}
+func (s *Store) getLogDirectory(id ids.LogID) string {
+	return filepath.Join(s.directory, formatSubdirectory(id))
+}
+
+func (s *Store) findLog(id ids.LogID) *Log {
 	if index := slices.IndexFunc(s.logs, func(l *Log) bool { return l.id == id }); index >= 0 {
-		return s.logs[index], nil
+		return s.logs[index]
 	}
-	l := &Log{settings: s.settings, store: s, id: id, directory: filepath.Join(s.directory, formatSubdirectory(id))}
+	return nil
+}
+
+func (s *Store) newLog(id ids.LogID) *Log {
+	l := &Log{settings: s.settings, store: s, id: id, directory: s.getLogDirectory(id)}
 	l.cache.capacity = s.cacheBytes
 	l.cache.publish()
+	return l
+}
+
+// openLog recovers l, and adds it to the store.
+func (s *Store) openLog(l *Log) error {
 	s.logs = append(s.logs, l)
 	if err := l.recoverLog(); err != nil {
 		s.logs = s.logs[:len(s.logs)-1]
-		return nil, errors.Join(err, l.closeFiles())
+		return errors.Join(err, l.closeFiles())
 	}
-	delete(s.journal.recovered.pages, id)
+	delete(s.journal.recovered.pages, l.id)
 	s.divideCache()
-	return l, nil
+	return nil
 }
 
 // ListLogs returns the logs, ids.DefaultLog first.
@@ -209,7 +217,7 @@ func Open(options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return store.OpenLog(ids.DefaultLog)
+	return store.logs[0], nil
 }
 
 // Maintain is Store.Maintain for a log from Open.

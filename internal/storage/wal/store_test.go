@@ -17,7 +17,7 @@ const secondLogID ids.LogID = 7
 
 func openSecondLog(t require.Test, first *Log) *Log {
 	t.Helper()
-	log, err := first.store.OpenLog(secondLogID)
+	log, err := first.store.CreateLog(secondLogID)
 	require.NoError(t, err)
 	return log
 }
@@ -81,7 +81,7 @@ func (w *workload) listTwoLogSteps() []func() error {
 	second := &workload{testLog: testLog{history: &history{}, memory: w.memory}}
 	w.second = second
 	openSecond := func() error {
-		log, err := w.store.OpenLog(secondLogID)
+		log, err := w.store.CreateLog(secondLogID)
 		second.Log = cmp.Or(log, second.Log)
 		return err
 	}
