@@ -79,6 +79,7 @@ has the current figures.
 | [postgres-patroni](postgres-patroni.md) | What did failovers under Patroni find? |
 | [postgres-restore](postgres-restore.md) | How does a restore avoid an inherited target, and a standby outlast the log without an unsafe promotion? |
 | [postgres-commit-checks](postgres-commit-checks.md) | Which settings let a `COMMIT` bypass the log, and how do `status` and the fence find them? |
+| [postgres-fence-proof](postgres-fence-proof.md) | What proves that the commits of a server that does not answer wait for the log? |
 | [postgres-trim](postgres-trim.md) | How is a backup proved restorable before a trim? |
 | [postgres-serve](postgres-serve.md) | How is the log served to PostgreSQL standbys? |
 | **Operations** | |
@@ -153,7 +154,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A corrected default hid the connections that still had it](bugs/bug-connection-keeps-async-default.md)
 - [A stored append matched ErrRefused](bugs/bug-context-cause-matches-as-outcome.md)
 - [A corrected setting counted before the server's processes had applied it](bugs/bug-correction-counts-before-it-applies.md)
-- [A crash during a receiver's first check made the fence refuse (partly open)](bugs/bug-crash-during-first-check.md)
+- [A crash during a receiver's first check made the fence refuse](bugs/bug-crash-during-first-check.md)
 - [One partly cut witness blocked failover](bugs/bug-cut-leader-blocks-failover.md)
 - [A log that was cut at its damage won over an intact one, or without one](bugs/bug-cut-log-is-trusted-too-much.md)
 - [Recovery cut off damaged log although a later flush proved it durable](bugs/bug-damage-before-later-flush.md)
@@ -165,7 +166,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The primary understated a standby's lag by the delay of its acknowledgement](bugs/bug-delayed-ack-hides-lag.md)
 - [A deleted suspect marker made a damaged object count as intact](bugs/bug-deleted-marker-ends-failure.md)
 - [A moment without free file descriptors could stop a node](bugs/bug-descriptor-shortage.md)
-- [A detached receiver's outdated exception makes the fence refuse (open)](bugs/bug-detached-receiver-keeps-corrected-exception.md)
+- [A detached receiver's outdated exception makes the fence refuse](bugs/bug-detached-receiver-keeps-corrected-exception.md)
 - [`disk_filling` alternated with OK](bugs/bug-disk-forecast-alternates.md)
 - [`disk_full` named a command that frees nothing](bugs/bug-disk-full-omits-the-archives-hold.md)
 - [The disk of a remote standby is blamed for its distance (open)](bugs/bug-distance-is-blamed-on-the-disk.md)
@@ -190,8 +191,9 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence trusted an old check of a primary that it could reach](bugs/bug-fence-ignores-reachable-primary.md)
 - [Settings of the fence's own connection changed its answer](bugs/bug-fence-inherits-session-settings.md)
 - [The fence kept a replica from catching up](bugs/bug-fence-starves-walreceiver.md)
+- [The fence took a TLS alert for a lost primary](bugs/bug-fence-takes-tls-alert-for-silence.md)
 - [A fence's timestamp was read on the clock of a later primary](bugs/bug-fence-time-of-earlier-primary.md)
-- [The fence trusted a check across a time in which nothing was checked (partly open)](bugs/bug-fence-trusts-check-across-a-gap.md)
+- [The fence trusted a check across a time in which nothing was checked](bugs/bug-fence-trusts-check-across-a-gap.md)
 - [The fence passed for an asynchronous primary that answered the receiver](bugs/bug-fenced-primary-is-half-checked.md)
 - [The first attach refused the server whose WAL it had stored](bugs/bug-first-attach-refuses-own-server.md)
 - [A following read by time returned earlier records](bugs/bug-follower-by-time-starts-early.md)
@@ -245,7 +247,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`restore-wal` misjudged a target without a manifest](bugs/bug-old-target-without-manifest.md)
 - [An older copy of a disk replaced a damaged log](bugs/bug-older-disk-replaces-damaged-log.md)
 - [A stall of 1 s failed a command that changes the cluster](bugs/bug-one-stall-fails-a-change.md)
-- [A catalog lock can delay commits after an outage of the log (open)](bugs/bug-outage-check-waits-for-catalog-lock.md)
+- [A catalog lock can delay commits after an outage of the log](bugs/bug-outage-check-waits-for-catalog-lock.md)
 - [An outdated witness hid that a disk was emptied](bugs/bug-outdated-witness-hides-emptied-disk.md)
 - [An overridden primary replaced a deleted archive identity](bugs/bug-overridden-primary-replaces-archive-identity.md)
 - [An override after an unnoticed rollback reused a term](bugs/bug-override-after-rollback-reuses-term.md)
@@ -292,7 +294,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The receiver never resumed over a slow, buffered link](bugs/bug-reattach-times-out-while-draining.md)
 - [The receiver needed the log's oldest record](bugs/bug-receiver-needs-oldest-record.md)
 - [The receiver's setup could fail forever](bugs/bug-receiver-setup-timeout.md)
-- [Receivers with different roles count as duplicate standbys (open)](bugs/bug-receivers-with-different-roles.md)
+- [Receivers with different roles count as duplicate standbys](bugs/bug-receivers-with-different-roles.md)
 - [A `max_record_bytes` below 128 KiB stopped every COMMIT](bugs/bug-record-limit-stops-commits.md)
 - [A rejected certificate waited for a silent node](bugs/bug-rejection-waits-for-silent-node.md)
 - [Covered log was called released while the node released it](bugs/bug-released-before-the-view.md)
@@ -304,7 +306,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A repair stopped commits, or never began](bugs/bug-repair-blocks-commits.md)
 - [A repair flooded a slow link with duplicates](bugs/bug-repair-floods-slow-link.md)
 - [A repeated `standby add` ignored its settings](bugs/bug-repeated-addition-ignores-settings.md)
-- [A reload of a fenced primary makes a repeated fence refuse (open)](bugs/bug-repeated-fence-refused-after-reload.md)
+- [A reload of a fenced primary makes a repeated fence refuse](bugs/bug-repeated-fence-refused-after-reload.md)
 - [Recovery erased an intact bulk flush after damage that the journal repaired](bugs/bug-replay-drops-bulk-flush.md)
 - [A repeated request ID hid a different change](bugs/bug-request-id-hides-other-arguments.md)
 - [Log that a restart brought back was called released](bugs/bug-restart-brings-back-released-log.md)
@@ -376,7 +378,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A standby's backup was refused for its padding, or accepted unchecked](bugs/bug-standby-backup-checks.md)
 - [A standby's connection kept an asynchronous default through its promotion](bugs/bug-standby-connection-keeps-async-default.md)
 - [A standby replayed abandoned WAL after an outage of the log](bugs/bug-standby-replays-abandoned-timeline.md)
-- [A restart of the log's standbys made the fence refuse (partly open)](bugs/bug-standby-restart-makes-the-fence-refuse.md)
+- [A restart of the log's standbys made the fence refuse](bugs/bug-standby-restart-makes-the-fence-refuse.md)
 - [The fence overlooked a standby with the receiver's name](bugs/bug-standby-takes-receivers-name.md)
 - [An async standby wrote log into its reserve](bugs/bug-standby-uses-reserve.md)
 - [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bugs/bug-start-marker-saves-with-fewer-copies.md)

@@ -1,5 +1,7 @@
 # What "commits wait for the log" covers
 
+[postgres-fence-proof](postgres-fence-proof.md) replaces what this says about the fence, privileges and duplicate standbys.
+
 ## The problem
 
 On 9caaa5da337e, the receiver and the fence read two settings of the server. `status` said that commits wait, and the fence passed, while the fenced primary returned commits:

@@ -24,10 +24,11 @@ func newPostgresFenceCommand() *cobra.Command {
 timeline, so that no further COMMIT returns on the old primary. The receiver
 continues once it reaches a promoted server. Repeating the command is safe.
 
-It refuses if it or the receiver finds a setting that lets the old primary's commits
-return without the log, unless --accept-async names it here or for the receiver.
-Here, "server" names the old primary's own settings, and "unverified" a primary
-that cannot be checked, or whose last check may be outdated.
+It needs proof that the old primary's commits wait for the log: a check of the
+running server, its saved shutdown, or a stored check of a server whose settings
+are on its command line; see 'postgres wrap'. It refuses for each exception,
+unless --accept-async names it here or for the receiver. Here, "server" names the
+old primary's own settings, and "unverified" the lack of that proof.
 
 With --dsn, it first checks that the replica's commits will wait for the receiver,
 and after fencing waits until the replica has replayed all WAL in the log.
@@ -80,7 +81,7 @@ func writeFenceState(output io.Writer, state fence.State, hasReplica bool) {
 	}
 	fmt.Fprintf(output, "Timeline %d is fenced. The log ends at %s on timeline %d.\n", state.FencedTimeline, state.LSN, state.Timeline)
 	if state.UnverifiedReason != "" {
-		fmt.Fprintln(output, "The old primary was not checked:", sanitizeText(state.UnverifiedReason))
+		fmt.Fprintln(output, "The old primary is unverified:", sanitizeText(state.UnverifiedReason))
 	}
 	if hasReplica {
 		fmt.Fprintln(output, "The replica has replayed all of it, and can be promoted.")

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,21 +25,14 @@ const receiverTimeout = 6 * wire.ReceiverReportInterval
 // receiverQueryTimeout bounds the wait for a receiver's check of a server, which may have gone silent.
 const receiverQueryTimeout = 4 * wire.ReceiverReportInterval
 
-// maxReportGap is the time without any report that counts as an interruption. It is below the timeout after which a receiver reconnects.
-const maxReportGap = 3 * wire.ReceiverReportInterval
-
 // receiverRegistry holds the latest report of each receiver of PostgreSQL's WAL, oldest
 // receiver first. Reports inform operators, spares and fences, and never decide what is saved.
 type receiverRegistry struct {
 	mutex   sync.Mutex
 	reports []receiverReport
 	changed wait.Broadcast
-	// Reports have arrived from firstReportTime to lastReportTime without an interruption.
-	firstReportTime, lastReportTime time.Time
 	// checkID is that of the latest wire.ReceiverQuery.
 	checkID atomic.Uint64
-	// hasSeenStream is true once any report has been wire.ReceiverStreaming.
-	hasSeenStream atomic.Bool
 }
 
 // receiverReport has no conn if the receiver is in this process.
@@ -54,12 +46,6 @@ func (g *receiverRegistry) setStatus(conn *transport.Conn, status *wire.Receiver
 	defer g.changed.WakeAll()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if status != nil {
-		if time.Since(g.lastReportTime) > maxReportGap {
-			g.firstReportTime = time.Now()
-		}
-		g.lastReportTime = time.Now()
-	}
 	switch index := slices.IndexFunc(g.reports, func(report receiverReport) bool { return report.conn == conn }); {
 	case index >= 0 && status != nil:
 		g.reports[index].status = *status
@@ -68,16 +54,6 @@ func (g *receiverRegistry) setStatus(conn *transport.Conn, status *wire.Receiver
 	case status != nil:
 		g.reports = append(g.reports, receiverReport{conn, *status})
 	}
-}
-
-// getReportingDuration returns the ReportingDuration of wire.ReceiverStatus.
-func (g *receiverRegistry) getReportingDuration() time.Duration {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if time.Since(g.lastReportTime) > maxReportGap {
-		return 0
-	}
-	return g.lastReportTime.Sub(g.firstReportTime)
 }
 
 func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
@@ -93,9 +69,6 @@ func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
 func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
 	if status.State == wire.ReceiverNodeQuery {
 		reply := &wire.ReceiverStatus{NodeTime: time.Now(), FirstStoredOffset: r.GetReadView().GetStoredFirst(), MaxRecordBytes: r.GetLocation().MaxRecordBytes}
-		if !r.receivers.hasSeenStream.Load() {
-			reply.UnattachedStartTime = r.host.startedAt
-		}
 		role := r.role.Load()
 		reply.TermStartTime, reply.TermStartOffset = role.termStartTime, role.termStartOffset
 		reply.InheritedEndTime, reply.InheritedEndOffset = role.inheritedEnd.time, role.inheritedEnd.offset
@@ -104,21 +77,15 @@ func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, stat
 		}
 		return reply
 	}
-	reply := r.receivers.answerReport(ctx, conn, status)
-	reply.StandbyConnectTime = r.host.hub.GetLastConnectTime()
-	return reply
+	return r.receivers.answerReport(ctx, conn, status)
 }
 
 // answerReport stores a report, and returns the reply that wire.ReceiverStatus describes.
 func (g *receiverRegistry) answerReport(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
 	if status.State == wire.ReceiverQuery {
-		reply := g.answerQuery(ctx, status.CheckID)
-		reply.ReportingDuration = g.getReportingDuration()
-		return reply
+		return g.answerQuery(ctx, status.CheckID)
 	}
-	if g.setStatus(conn, status); status.State == wire.ReceiverStreaming {
-		g.hasSeenStream.Store(true)
-	}
+	g.setStatus(conn, status)
 	ctx, cancel := context.WithTimeout(ctx, wire.ReceiverReportInterval)
 	defer cancel()
 	for status.State == wire.ReceiverSpare {
@@ -148,7 +115,7 @@ func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint6
 		if streaming.CheckID == g.checkID.Load() {
 			return streaming
 		} else if !wait.Receive(ctx, changed) {
-			streaming.CheckID, streaming.UnconfirmedServers = 0, mergeReports(statuses).UnconfirmedServers
+			streaming.CheckID = 0
 			if checkID := g.checkID.Load(); streaming.KeepaliveCheckID == checkID {
 				streaming.State, streaming.CheckID = wire.ReceiverQuery, checkID
 			}
@@ -157,23 +124,16 @@ func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint6
 	}
 }
 
-// mergeReports returns all that receivers which do not stream know of the database.
+// mergeReports returns how the hosts answer the receivers that do not stream.
+// Their exceptions may be outdated, and the log has the current ones.
 func mergeReports(statuses []wire.ReceiverStatus) *wire.ReceiverStatus {
 	merged := new(wire.ReceiverStatus)
 	for _, status := range statuses {
-		for _, exception := range status.Exceptions {
-			if !slices.ContainsFunc(merged.Exceptions, func(other wire.AsyncException) bool { return other.Name == exception.Name }) {
-				merged.Exceptions = append(merged.Exceptions, exception)
-			}
-		}
 		merged.ListedHosts = append(merged.ListedHosts, status.ListedHosts...)
 		merged.StoppingHosts = append(merged.StoppingHosts, status.StoppingHosts...)
 		merged.CheckedHosts = append(merged.CheckedHosts, status.CheckedHosts...)
-		merged.UnconfirmedServers = append(merged.UnconfirmedServers, status.UnconfirmedServers...)
-		merged.UnverifiedReason = cmp.Or(merged.UnverifiedReason, status.UnverifiedReason)
 		merged.AcceptedNames, merged.RefusingHosts = append(merged.AcceptedNames, status.AcceptedNames...), append(merged.RefusingHosts, status.RefusingHosts...)
 	}
-	merged.Exceptions = wire.BoundExceptions(merged.Exceptions)
 	return merged
 }
 

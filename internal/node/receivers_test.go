@@ -1,7 +1,7 @@
 package node
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
@@ -9,25 +9,15 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-func TestReceiverQueryHasTheExceptionsOfEveryDetachedReceiver(t *testing.T) {
+// Another receiver may have found them corrected.
+func TestReceiverQueryOmitsTheExceptionsOfDetachedReceivers(t *testing.T) {
 	var registry receiverRegistry
-	addReport := func(names ...string) {
-		status := &wire.ReceiverStatus{State: wire.ReceiverDetached, AcceptedNames: []string{"role:loader"}}
-		for _, name := range names {
-			status.Exceptions = append(status.Exceptions, wire.AsyncException{Name: name, Reason: name})
-		}
-		registry.setStatus(new(transport.Conn), status)
+	for _, host := range []string{"db1:5432", "db2:5432"} {
+		registry.setStatus(new(transport.Conn), &wire.ReceiverStatus{
+			State: wire.ReceiverDetached, RefusingHosts: []string{host}, Exceptions: []wire.AsyncException{{Name: "role:loader"}},
+		})
 	}
-	addReport("role:loader")
-	addReport("role:loader", "server")
 	reply := registry.answerQuery(t.Context(), 0)
-	require.Equal(t, "exceptions", wire.DescribeExceptions(reply.Exceptions), "role:loader; server")
-	require.Equal(t, "unaccepted exceptions", wire.DescribeExceptions(reply.ListUnaccepted()), "server")
-
-	for index := range wire.MaxAsyncExceptions {
-		addReport(fmt.Sprint("role:", index))
-	}
-	reply = registry.answerQuery(t.Context(), 0)
-	require.Equal(t, "count of exceptions", len(reply.Exceptions), wire.MaxAsyncExceptions)
-	require.Equal(t, "name of the exception for the excess", reply.Exceptions[wire.MaxAsyncExceptions-1].Name, "")
+	require.Equal(t, "count of exceptions", len(reply.Exceptions), 0)
+	require.Equal(t, "refusing hosts", strings.Join(reply.RefusingHosts, " "), "db1:5432 db2:5432")
 }

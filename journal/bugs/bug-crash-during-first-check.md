@@ -1,4 +1,6 @@
-# A crash during a receiver's first check made the fence refuse (partly open)
+# A crash during a receiver's first check made the fence refuse
+
+Fixed since [the fence passes only on proof](../postgres-fence-proof.md), which replaces the design below. A failed check replaces the stored result only if the server has outlived it, and a new timeline is checked before its stream. Tests: `TestPostgresFenceAfterALossDuringTheFirstCheck`, `TestLossOfTheServerKeepsTheStoredResult`.
 
 **Found by.** A model tester of the PostgreSQL bridge.
 

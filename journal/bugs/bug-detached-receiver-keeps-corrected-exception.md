@@ -1,4 +1,6 @@
-# A detached receiver's outdated exception makes the fence refuse (open)
+# A detached receiver's outdated exception makes the fence refuse
+
+Fixed since [the fence passes only on proof](../postgres-fence-proof.md), which replaces the design below. The fence takes no exception from a detached receiver, only from the log. Test: `TestPostgresFenceIgnoresAnExceptionThatAnotherReceiverFoundCorrected`.
 
 **Found by.** A model tester of the PostgreSQL connector.
 

@@ -1,5 +1,7 @@
 # A dropped or renamed role hid connections with an asynchronous default
 
+Fixed since [the fence passes only on proof](../postgres-fence-proof.md), which replaces the design below. Defaults are stored by OID. Tests: `TestPostgresFenceSeesAStandbysConnectionOfADroppedOrRenamedRole`, `TestPostgresReusedRoleNameKeepsTheListedConnections`.
+
 **Found by.** A model tester of the clients and connectors.
 
 **Symptom.** A role had `synchronous_commit = off` and an open connection. After `DROP ROLE`, or a reset and a rename, `check` reported nothing, the fence exited 0, and the promoted standby lacked that connection's commits.

@@ -1,5 +1,7 @@
 # The fence trusted an old check of a primary that it could reach
 
+[The fence now passes only on proof](../postgres-fence-proof.md), which replaces the design below.
+
 **Found by.** A model tester of the PostgreSQL bridge.
 
 **Symptom.** The receiver stopped, the primary was made asynchronous, the fence exited with 0, and a `COMMIT` returned.

@@ -1,4 +1,6 @@
-# The fence trusted a check across a time in which nothing was checked (partly open)
+# The fence trusted a check across a time in which nothing was checked
+
+Fixed since [the fence passes only on proof](../postgres-fence-proof.md), which replaces the design below. A stored check counts only for a pinned server, and the WAL shows each change of a default. Tests: `TestPostgresFenceSeesASettingThatNoCheckHasRead`, `TestPostgresFenceSeesAChangeOfTheCatalogThatNoCheckHasRead`.
 
 **Found by.** A model tester of the clients and connectors, and a model from reading the code.
 

@@ -1,5 +1,7 @@
 # An exception that the receiver had read was not stored
 
+[The fence now passes only on proof](../postgres-fence-proof.md), which replaces the design below.
+
 **Found by.** A model tester of the clients and connectors.
 
 **Symptom.** The receiver logged `commits are not protected`, and the server crashed during the stream's first check. The fence exited with 0, and 99 of 100 returned commits were lost. The same happened if the log refused writes meanwhile, and the receiver then restarted.

@@ -1,4 +1,6 @@
-# A catalog lock can delay commits after an outage of the log (open)
+# A catalog lock can delay commits after an outage of the log
+
+Fixed since [the fence passes only on proof](../postgres-fence-proof.md), which replaces the design below. No check precedes the stream of a server that the log's state describes. Test: `TestPostgresCatalogLockOfAWaitingCommitDelaysNoStream`.
 
 **Found by.** A model tester of the PostgreSQL connector.
 

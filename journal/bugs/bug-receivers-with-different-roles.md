@@ -1,4 +1,6 @@
-# Receivers with different roles count as duplicate standbys (open)
+# Receivers with different roles count as duplicate standbys
+
+Fixed since [the fence passes only on proof](../postgres-fence-proof.md), which replaces the design below. With `pg_read_all_stats`, which is now required, only a walsender that has confirmed WAL counts. Test: `TestPostgresFenceIgnoresAnIdleSpareWithAnotherRole`.
 
 **Found by.** A model tester of the clients and connectors.
 

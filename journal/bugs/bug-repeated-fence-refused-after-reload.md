@@ -1,4 +1,6 @@
-# A reload of a fenced primary makes a repeated fence refuse (open)
+# A reload of a fenced primary makes a repeated fence refuse
+
+Fixed since [the fence passes only on proof](../postgres-fence-proof.md), which replaces the design below. A reload cannot change a pinned server. For any other the refusal is right, since it may have changed twice. Test: `TestPostgresRepeatedFencePassesAfterAReloadThatChangedNothing`.
 
 **Found by.** A model tester of the PostgreSQL connector.
 

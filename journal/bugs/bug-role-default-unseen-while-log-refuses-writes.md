@@ -1,5 +1,7 @@
 # No check completed while the log refused appends
 
+[The fence now passes only on proof](../postgres-fence-proof.md), which replaces the design below.
+
 **Found by.** A model tester of the PostgreSQL connector.
 
 **Symptom.** The log's standbys were down, and an operator made a role asynchronous. The database crashed 25 s later, the fence exited with 0, and 100 returned commits were lost.

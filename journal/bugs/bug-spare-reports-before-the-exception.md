@@ -1,5 +1,7 @@
 # A spare's report ended the fence's wait for another receiver
 
+[The fence now passes only on proof](../postgres-fence-proof.md), which replaces the design below.
+
 **Found by.** A model tester of the PostgreSQL connector.
 
 **Symptom.** A receiver read an empty `synchronous_standby_names` in an outage of the log, and the database crashed. A spare reconnected first, the fence exited with 0, and 100 returned commits were lost.

@@ -1,5 +1,7 @@
 # A spare with another address of the database discarded an exception
 
+[The fence now passes only on proof](../postgres-fence-proof.md), which replaces the design below.
+
 **Found by.** A model tester of the PostgreSQL connector.
 
 **Symptom.** In an outage of the log, the streaming receiver ended, and a spare that knew the database as `localhost` read an empty `synchronous_standby_names`. The database crashed, the fence exited with 0, and 100 returned commits were lost.

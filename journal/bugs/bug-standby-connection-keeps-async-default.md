@@ -1,5 +1,7 @@
 # A standby's connection kept an asynchronous default through its promotion
 
+[The fence now passes only on proof](../postgres-fence-proof.md), which replaces the design below.
+
 **Found by.** A model tester of the clients and connectors.
 
 **Symptom.** `status` said that commits wait, and a `COMMIT` of such a connection returned after a fence.

@@ -1,4 +1,6 @@
-# A restart of the log's standbys made the fence refuse (partly open)
+# A restart of the log's standbys made the fence refuse
+
+Fixed since [the fence passes only on proof](../postgres-fence-proof.md), which replaces the design below. The rule on outages is gone. Test: `TestPostgresFenceOfAnIdleDatabasePassesJustAfterStandbysRestarted`.
 
 **Found by.** A model tester of the PostgreSQL connector.
 

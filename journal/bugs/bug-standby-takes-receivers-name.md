@@ -1,5 +1,7 @@
 # The fence overlooked a standby with the receiver's name
 
+Fixed since [the fence passes only on proof](../postgres-fence-proof.md), which replaces the design below. Each walsender of that name that has confirmed WAL counts, unless its PID or its command shows that it is a receiver's. Test: `TestPostgresFenceSeesPgReceivewalWithTheReceiversNameAndSlot`.
+
 **Found by.** A model, from reading the code.
 
 **Symptom.** While no receiver streamed, a standby named `epochlog` acknowledged commits, and the fence exited with 0.

@@ -1,5 +1,7 @@
 # The fence missed an exception that a restarted receiver had read
 
+[The fence now passes only on proof](../postgres-fence-proof.md), which replaces the design below.
+
 **Found by.** A model tester of the PostgreSQL connector.
 
 **Symptom.** A receiver that was started during an outage of the log read an empty `synchronous_standby_names`, and the database crashed. A fence that was waiting for the log exited with 0, and 100 of 100 returned commits were lost.

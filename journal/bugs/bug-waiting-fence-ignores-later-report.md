@@ -1,5 +1,7 @@
 # A fence that waited did not check the old primary again
 
+[The fence now passes only on proof](../postgres-fence-proof.md), which replaces the design below.
+
 **Found by.** A model tester of the PostgreSQL connector.
 
 **Symptom.** A fence passed its check and waited for a log that refused writes. An operator emptied `synchronous_standby_names`, and the receiver reported that. The fence exited with 0, and 100 returned commits were lost.

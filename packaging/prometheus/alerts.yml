@@ -60,6 +60,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The database's commits do not wait for the log; epochlog status names the setting"
+      - alert: EpochlogDatabaseNotPinned
+        expr: max by (job) (epochlog_postgres_pinned == 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "After the loss of the database's host, a failover would be refused; epochlog check says why"
       - alert: EpochlogDatabaseAhead
         expr: max by (job) (epochlog_postgres_ahead_bytes > 1024 ^ 3)
         for: 5m

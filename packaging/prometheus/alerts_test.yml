@@ -11,6 +11,7 @@ tests:
       - {series: 'epochlog_postgres_attached{job="epochlog",instance="main-1"}', values: 1x14 0x5}
       - {series: 'epochlog_postgres_attached{job="epochlog",instance="main-3"}', values: _x15 1x5}
       - {series: 'epochlog_postgres_synchronous{job="epochlog",instance="main-1"}', values: 0x3 1x10 NaN NaN NaN NaN}
+      - {series: 'epochlog_postgres_pinned{job="epochlog",instance="main-1"}', values: 0x7 1x6 NaN NaN NaN NaN}
       - {series: 'epochlog_postgres_ahead_bytes{job="epochlog",instance="main-1"}', values: 0x3 2147483648x10 NaN NaN NaN NaN}
       - {series: 'epochlog_postgres_login_failed{job="epochlog",instance="main-2"}', values: 1x20}
     alert_rule_test:
@@ -32,6 +33,13 @@ tests:
           - exp_labels: {job: epochlog, instance: main-2, severity: warning}
             exp_annotations:
               summary: "main-2 cannot log in to the database, so a failover of the log to it would stop commits"
+      - eval_time: 6m
+        alertname: EpochlogDatabaseNotPinned
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: warning}
+            exp_annotations:
+              summary: "After the loss of the database's host, a failover would be refused; epochlog check says why"
+      - {eval_time: 10m, alertname: EpochlogDatabaseNotPinned}
       - {eval_time: 10m, alertname: EpochlogDatabaseDetached}
       - {eval_time: 17m, alertname: EpochlogDatabaseNotSynchronous}
       - {eval_time: 17m, alertname: EpochlogDatabaseAhead}

@@ -93,7 +93,7 @@ func TestPostgresAttachedReceiverMovesWithTheLogsPrimary(t *testing.T) {
 	require.NoError(t, os.WriteFile(f.getPath("primary", "pg_hba.conf"),
 		[]byte("host all,replication postgres 127.0.0.1/32 trust\nhost postgres,replication epochlog 127.0.0.1/32 scram-sha-256\n"), 0o600))
 	primary := f.startServer("primary", synchronousSetting, "wal_sender_timeout=0").awaitWritable()
-	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE epochlog LOGIN REPLICATION PASSWORD '" + password + "'; END$$")
+	primary.executeLocally(createReceiverRole + " PASSWORD '" + password + "'")
 	writePassword := func(names ...string) {
 		for _, name := range names {
 			require.NoError(t, os.WriteFile(f.cluster.GetConfigPath(name)+".pgpass", []byte(primary.getAddress()+":replication:epochlog:"+password+"\n"), 0o600))
@@ -192,7 +192,8 @@ func TestPostgresStatusShowsWhetherCommitsAreProtected(t *testing.T) {
 	f.awaitCheck(2, "no receiver is running")
 	f.expectMetrics(logPrimary, "epochlog_postgres_attached 0", "epochlog_postgres_synchronous NaN")
 
-	primary.changeSetting("synchronous_commit", "local")
+	primary.stop(syscall.SIGQUIT)
+	primary = primary.restart("primary", synchronousSetting, "synchronous_commit=local")
 	third := f.startReceiver(primary)
 	f.awaitCheck(2, "synchronous_commit is local")
 	f.expectMetrics(logPrimary, "epochlog_postgres_attached 1", "epochlog_postgres_synchronous 0")
@@ -202,7 +203,8 @@ func TestPostgresStatusShowsWhetherCommitsAreProtected(t *testing.T) {
 	f.cluster.MustRunWhenReachable("switchover", "--yes")
 	f.awaitDatabase("attached, with a spare", func(database *admin.DatabaseStatus) bool { return database.Attached && database.SpareCount == 1 })
 	third.stop(syscall.SIGTERM)
-	primary.changeSetting("synchronous_commit", "on")
+	primary.stop(syscall.SIGQUIT)
+	primary = primary.restart("primary", synchronousSetting)
 	primary.execute("INSERT INTO commits VALUES (2)")
 	f.awaitCheck(0, "")
 

@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -73,19 +71,14 @@ func TestPostgresFenceSeesAStandbysConnectionOfADroppedOrRenamedRole(t *testing.
 	primary.execute("CREATE ROLE loader LOGIN", "ALTER ROLE loader SET synchronous_commit = off")
 	standby := f.startStandby(primary, "standby", "")
 	conn := standby.openSession("loader")
-	f.awaitStoredText(`"async_defaults":{"role:loader"`)
+	f.awaitStoredText(`"defaults":[{"name":"role:loader"`)
 	primary.execute("ALTER ROLE loader RESET ALL", "ALTER ROLE loader RENAME TO renamed")
 	f.awaitDatabase("synchronous", isSynchronous)
 	primary.execute("INSERT INTO commits VALUES (1)") // The corrected state is stored with it at the latest.
 	standby.awaitCondition("count(*) = 1 FROM commits")
-	arguments := []string{"postgres", "fence", "--dsn", standby.dsn, "--accept-async", "unverified"}
-	var err error
-	if f.cluster.Run("", arguments...).Status == 0 {
-		err = errors.New("the fence passed although a connection of the standby has synchronous_commit = off")
-	}
-	knownbug.AllowFailure(t, "A rename can hide a connection's asynchronous default", "the fence passed", err)
+	arguments := []string{"postgres", "fence", "--dsn", standby.dsn}
+	f.expectStatus(3, fmt.Sprintf("until they reconnect (PID %d)", conn.PgConn().PID()), "", arguments...)
 
-	f.cluster.MustRun("", "postgres", "fence", "--lift")
 	primary.execute("DROP ROLE renamed")
 	standby.awaitCondition("count(*) = 0 FROM pg_roles WHERE rolname = 'renamed'")
 	f.expectStatus(3, fmt.Sprintf("until they reconnect (PID %d)", conn.PgConn().PID()), "", arguments...)
@@ -160,15 +153,10 @@ func TestPostgresReusedRoleNameKeepsTheListedConnections(t *testing.T) {
 		f.awaitCheck(2, "for role:loader, synchronous_commit is off")
 	}
 	createRole()
-	primary.openSession("loader")
+	conn := primary.openSession("loader")
 	primary.executeLocally("ALTER ROLE loader RESET ALL; ALTER ROLE loader RENAME TO renamed")
 	f.awaitCheck(2, "until they reconnect")
 	createRole()
 	primary.execute("ALTER ROLE loader RESET ALL", "INSERT INTO commits VALUES (1)")
-	var err error
-	if f.cluster.Run("", "postgres", "fence").Status == 0 {
-		err = errors.New("the fence passed although a connection has synchronous_commit = off")
-	}
-	// On a slow machine, the fence can refuse because the log still lacks WAL.
-	knownbug.AllowFailure(t, "A rename can hide a connection's asynchronous default", "the fence passed", err)
+	f.expectStatus(3, fmt.Sprintf("until they reconnect (PID %d)", conn.PgConn().PID()), "", "postgres", "fence")
 }

@@ -58,6 +58,7 @@ func TestPostgresCommitCheckRereadsThePasswordAndReportsItsFailure(t *testing.T)
 		primary.execute(fmt.Sprintf("DO $$BEGIN SET LOCAL synchronous_commit = local; %s ROLE epochlog LOGIN REPLICATION PASSWORD '%s'; END$$", verb, password))
 	}
 	setPassword("CREATE", "first", "first")
+	primary.executeLocally("GRANT pg_read_all_stats TO epochlog")
 	// The password file's line matches neither the DSN's database nor its first host.
 	silent := startProxy(t, primary.getAddress())
 	silent.setBlocked(true)
@@ -151,7 +152,7 @@ func TestPostgresPromotionOfADelayedStandbyMissesNoCommit(t *testing.T) {
 func TestPostgresFenceRefusesAFencedOrStoppingPrimaryThatCanCommit(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	primary, receiver := f.startPrimary()
+	primary, receiver := f.startUnpinnedPrimary()
 	f.cluster.MustRun("", "postgres", "fence")
 	receiver.awaitOutput("timeline 1 is fenced")
 	primary.changeSetting("synchronous_commit", "local")
@@ -175,8 +176,7 @@ func TestPostgresFenceRefusesAFencedOrStoppingPrimaryThatCanCommit(t *testing.T)
 func TestPostgresFenceChecksAPrimaryThatNoReceiverReaches(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	primary, receiver := f.startPrimary()
-	f.awaitStoredText(`"started_at"`)
+	primary, receiver := f.startUnpinnedPrimary()
 	receiver.stop(syscall.SIGTERM)
 	f.awaitCheck(2, "no receiver is running")
 	expectRefusal := func(text string, arguments ...string) {
@@ -193,5 +193,5 @@ func TestPostgresFenceChecksAPrimaryThatNoReceiverReaches(t *testing.T) {
 	expectRefusal("--accept-async 'role:loader'", "--dsn", "postgres://postgres@/postgres?host="+t.TempDir())
 	expectRefusal("--accept-async 'unverified'", "--dsn", "user=absent host="+t.TempDir())
 	primary.stop(syscall.SIGQUIT)
-	expectRefusal("pass --accept-async 'role:loader' --accept-async 'server'\n")
+	expectRefusal("pass --accept-async 'role:loader' --accept-async 'server' --accept-async 'unverified'\n")
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
-// attachUnprivileged attaches the log with the role of the docs, and returns the DSN of that role for a server.
-func (f *fixture) attachUnprivileged(primary *server, arguments ...string) (getDSN func(*server) string) {
-	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE epochlog LOGIN REPLICATION; EXCEPTION WHEN duplicate_object THEN END$$")
+// attachAsDocumented attaches the log with the role of the docs, and returns the DSN of that role for a server.
+func (f *fixture) attachAsDocumented(primary *server, arguments ...string) (getDSN func(*server) string) {
+	primary.executeLocally(createReceiverRole + "; EXCEPTION WHEN duplicate_object THEN NULL")
 	f.cluster.MustRun("", append([]string{"postgres", "attach", "--host", primary.getAddress(), "--wait"}, arguments...)...)
 	return func(target *server) string { return target.dsn + " user=epochlog" }
 }
@@ -23,7 +23,7 @@ func TestPostgresFenceAndStatusCoverTheDefaultsOfDatabasesAndRoles(t *testing.T)
 	f := newFixture(t, newLocalTopology())
 	f.initDatabase("primary", smallSegments)
 	primary := f.startServer("primary", synchronousSetting).awaitWritable()
-	getDSN := f.attachUnprivileged(primary)
+	getDSN := f.attachAsDocumented(primary)
 	primary.execute("CREATE ROLE loader", "CREATE DATABASE reports", "ALTER ROLE loader SET synchronous_commit = TRUE")
 	standby := f.startStandby(primary, "standby", "")
 	f.awaitCheck(0, "")
@@ -44,7 +44,7 @@ func TestPostgresFenceAndStatusCoverTheDefaultsOfDatabasesAndRoles(t *testing.T)
 
 	// An accepted exception covers no other.
 	primary.execute("ALTER ROLE loader SET synchronous_commit = off", "ALTER DATABASE reports SET synchronous_commit = off")
-	f.attachUnprivileged(primary, "--accept-async", "role:loader")
+	f.attachAsDocumented(primary, "--accept-async", "role:loader")
 	f.expectStatus(3, "pass --accept-async 'database:reports'\n", "", "postgres", "fence")
 	primary.execute("ALTER DATABASE reports RESET ALL")
 	f.awaitCheck(0, "")
@@ -90,7 +90,8 @@ func TestPostgresFenceAndStatusCoverStandbysThatShareAName(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newLocalTopology())
 	f.initDatabase("primary", smallSegments)
-	primary := f.startServer("primary", "synchronous_standby_names=FIRST 2 (epochlog, replica)", "wal_keep_size=64MB").awaitWritable()
+	primary := f.startServer("primary", "synchronous_standby_names=FIRST 2 (epochlog, replica)", "synchronous_commit=on",
+		"wal_keep_size=64MB").awaitWritable()
 	startReplica := func(directory, name string) *server {
 		primary.takeBackup(directory, "--wal-method=stream", "--write-recovery-conf")
 		replica := f.startServer(directory, "cluster_name="+name)
@@ -98,7 +99,7 @@ func TestPostgresFenceAndStatusCoverStandbysThatShareAName(t *testing.T) {
 		return replica
 	}
 	startReplica("first", "replica")
-	f.attachUnprivileged(primary)
+	f.attachAsDocumented(primary)
 	startReplica("unlisted", "other")
 	f.cluster.MustRun("", "postgres", "fence")
 	f.cluster.MustRun("", "postgres", "fence", "--lift")
@@ -126,7 +127,7 @@ func TestPostgresStatusClaimsNothingThatTheReceiverMayNotRead(t *testing.T) {
 	rules := "host all,replication postgres 127.0.0.1/32 trust\nhost replication epochlog 127.0.0.1/32 trust\n"
 	require.NoError(t, os.WriteFile(f.getPath("primary", "pg_hba.conf"), []byte(rules), 0o600))
 	primary := f.startServer("primary", synchronousSetting).awaitWritable()
-	f.attachUnprivileged(primary)
+	f.attachAsDocumented(primary)
 	primary.execute("CREATE TABLE commits (id bigint)")
 	f.awaitDatabase("unverified", func(database *admin.DatabaseStatus) bool { return database.Attached && database.Synchronous == nil })
 	f.awaitCheck(1, "pg_hba.conf must let its role connect")
@@ -145,7 +146,10 @@ func TestPostgresFenceRefusesAPatroniThatClearsTheSetting(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	primary, _ := f.startPrimary()
-	standby := f.startStandby(primary, "standby", "")
+	f.startStandby(primary, "standby", "").stop(syscall.SIGINT)
+	f.writeFile("standby/postgresql.conf", synchronousSetting+"\n")
+	standby := f.startServer("standby", "restore_command="+f.formatRestoreCommand(""), "wal_retrieve_retry_interval=100ms")
+	standby.awaitCondition("pg_is_in_recovery()")
 	contextPath := f.issueBundle("writer", "fence")
 	expectFenceStatus := func(version string, expected int) {
 		t.Helper()
@@ -161,5 +165,12 @@ func TestPostgresFenceRefusesAPatroniThatClearsTheSetting(t *testing.T) {
 		expectFenceStatus(version, expected)
 	}
 	standby.changeSetting("synchronous_standby_names", "epochlog")
+	expectFenceStatus("3.2.2", 0)
+
+	// No version changes the command line.
+	standby.execute("ALTER SYSTEM RESET synchronous_standby_names")
+	standby.stop(syscall.SIGINT)
+	standby = f.restartStandby("standby", "")
+	standby.awaitCondition("pg_is_in_recovery()")
 	expectFenceStatus("3.2.2", 0)
 }

@@ -160,7 +160,7 @@ func TestPostgresFenceCoversATimelineThatTheLogHasNotReached(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	primary, receiver := f.startPrimary()
-	primary.execute("CREATE ROLE epochlog LOGIN REPLICATION")
+	primary.execute(createReceiverRole)
 	second := f.startStandby(primary, "second", "")
 	third := f.startStandby(second, "third", "")
 	primary.execute("INSERT INTO commits VALUES (1)")

@@ -1,14 +1,9 @@
 package postgres
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
-	"time"
 
-	"github.com/jackc/pgx/v5"
-
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -28,15 +23,17 @@ func TestPostgresFenceAfterALossDuringTheFirstCheck(t *testing.T) {
 			f.initDatabase("primary", smallSegments)
 			primary := f.startServer("primary", synchronousSetting, "restart_after_crash=off").awaitWritable()
 			primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE loader; ALTER ROLE loader SET synchronous_commit = " + test.commitLevel + "; END$$")
-			// Only the check that follows the start of the stream reads this view.
-			conn, err := pgx.Connect(t.Context(), primary.dsn)
-			require.NoError(t, err)
-			defer conn.PgConn().Conn().Close()
-			_, err = conn.Exec(t.Context(), "BEGIN; LOCK pg_settings")
-			require.NoError(t, err)
-			link, startedAt := startProxy(t, primary.getAddress()), time.Now()
-			receiver := f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+			link := startProxy(t, primary.getAddress())
+			proxied := &server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"}
+			receiver := f.startReceiver(proxied)
 			primary.execute("CREATE TABLE commits ()")
+			receiver.stop(syscall.SIGKILL)
+
+			// The lock blocks each check of the next session, and its stream must not wait for one.
+			_, err := primary.openSession("postgres").Exec(t.Context(), "BEGIN; LOCK pg_settings")
+			require.NoError(t, err)
+			receiver = f.startReceiver(proxied)
+			receiver.awaitOutput("streaming WAL")
 			primary.awaitCondition("count(*) > 0 FROM pg_locks WHERE NOT granted")
 			if test.fault == "partition" {
 				link.setBlocked(true)
@@ -44,7 +41,6 @@ func TestPostgresFenceAfterALossDuringTheFirstCheck(t *testing.T) {
 				link.target.Store(new("127.0.0.1:0"))                 // No later check gets an answer from the server while it stops.
 				_ = syscall.Kill(int(processIDs[0]), syscall.SIGKILL) // The server crashes, and the check fails before the stream does.
 			}
-			faultDelay := time.Since(startedAt)
 			if test.fault == "partition" {
 				receiver.awaitOutput("cannot check that commits wait for the log")
 			}
@@ -52,10 +48,7 @@ func TestPostgresFenceAfterALossDuringTheFirstCheck(t *testing.T) {
 			if test.fault == "crash" {
 				receiver.awaitOutput("not streaming")
 			}
-			if result := f.cluster.Run("", "postgres", "fence"); result.Status == 3 && test.expectedStatus == 0 && faultDelay >= time.Second {
-				// The check before the stream may have reached its timeout of 1 s.
-				knownbug.AllowFailure(t, "A crash during the receiver's first check can make the fence refuse", "--accept-async 'unverified'", fmt.Errorf("the fence failed: %v", result))
-			} else if result.Status != test.expectedStatus {
+			if result := f.cluster.Run("", "postgres", "fence"); result.Status != test.expectedStatus {
 				t.Fatalf("the fence gave %v, expected status %d", result, test.expectedStatus)
 			}
 		})

@@ -22,7 +22,10 @@ import (
 )
 
 const (
+	// synchronousSetting makes startServer pin the server, as the docs do.
 	synchronousSetting = "synchronous_standby_names=epochlog"
+	// createReceiverRole is the statement of the docs.
+	createReceiverRole = "CREATE ROLE epochlog LOGIN REPLICATION IN ROLE pg_read_all_stats"
 	// smallSegments makes a short test cross many segments.
 	smallSegments = "--wal-segsize=1"
 )

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,7 +48,7 @@ bootstrap:
     slots: {epochlog: {type: physical}}
     postgresql:
       use_pg_rewind: true
-      parameters: {synchronous_standby_names: epochlog, wal_keep_size: 256MB, wal_retrieve_retry_interval: 200ms}
+      parameters: {wal_keep_size: 256MB, wal_retrieve_retry_interval: 200ms}
 postgresql:
   pre_promote: "$directory/epochlog postgres fence --context $directory/fence/context.toml --dsn 'host=127.0.0.1 port=$port user=replicator'"
   recovery_conf: {restore_command: "$restore"}
@@ -98,7 +97,7 @@ func TestPostgresUnderPatroni(t *testing.T) {
 		{"host lost", r.loseHost}, {"host lost with the log's primary", r.loseHostAndLogPrimary},
 		{"partition from the other members", r.isolateFromPeers}, {"server killed", r.killServer}, {"Patroni suspended", r.suspendPatroni},
 	}
-	order := []int{0, 1}
+	order := []int{0, 1, 2}
 	if *patroniRoundCount > 0 {
 		order = nil
 		for random := rand.New(rand.NewPCG(*patroniSeed, 0)); len(order) < *patroniRoundCount*len(faults); {
@@ -133,6 +132,7 @@ func startPatroniRun(t *testing.T, memberCount int) *patroniRun {
 	patroniPath, etcdPath := testenv.FindProgram(t, "patroni"), testenv.FindProgram(t, "etcd")
 	r := &patroniRun{fixture: newFixture(t, newLocalTopology()), patroniPath: patroniPath, transactions: &load{t: t}}
 	r.issueBundle("writer", "fence")
+	r.cluster.MustRun("", "postgres", "wrap", "--bin-dir", r.binaryDirectory, r.getPath("bin"))
 	ports := portset.New()
 	t.Cleanup(ports.ReleaseAll)
 	reserveAddress := func() string {
@@ -155,17 +155,15 @@ func startPatroniRun(t *testing.T, memberCount int) *patroniRun {
 		member.logProxy = startProxy(t, address)
 		settings := strings.NewReplacer("$name", member.name, "$etcd", member.peerProxies[0].address, "$apiProxy", member.peerProxies[1].address,
 			"$peerProxy", member.peerProxies[2].address, "$api", member.apiAddress, "$port", port, "$directory", r.directory,
-			"$binaries", r.binaryDirectory, "$restore", r.formatRestoreCommand("")).Replace(patroniTemplate)
+			"$binaries", r.getPath("bin"), "$restore", r.formatRestoreCommand("")).Replace(patroniTemplate)
 		require.NoError(t, os.WriteFile(r.getPath(member.name+".yml"), []byte(settings), 0o644))
 		r.members, hosts = append(r.members, member), append(hosts, member.logProxy.address)
 		r.startPatroni(member)
 	}
-	// Only these versions need the setting outside Patroni's configuration.
-	version, err := r.newProgram(patroniPath, "--version").Output()
-	require.NoError(t, err)
 	for _, member := range r.members {
-		if member.awaitCondition("true"); regexp.MustCompile(`3\.(1\.2|2\.\d|3\.[01])\s`).Match(version) {
-			member.changeSetting("synchronous_standby_names", "epochlog")
+		member.awaitCondition("count(*) = 1 FROM pg_roles WHERE rolname = 'replicator'")
+		if member.getValue("SELECT pg_is_in_recovery()::text") == "false" {
+			member.executeLocally("GRANT pg_read_all_stats TO replicator")
 		}
 	}
 	r.cluster.MustRun("", "postgres", "attach", "--host", strings.Join(hosts, ","), "--user", "replicator", "--wait")

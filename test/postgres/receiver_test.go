@@ -145,7 +145,8 @@ func TestPostgresReceiverSkipsAnOldPrimaryThatStillRuns(t *testing.T) {
 
 	// The log has now left the old primary's timeline, whose settings no longer matter.
 	receiver.stop(syscall.SIGTERM)
-	primary.changeSetting("synchronous_commit", "local")
+	primary.stop(syscall.SIGQUIT)
+	primary.restart("primary")
 	receiver = f.startReceiver(hosts, "--async-timeout", "100ms")
 	replica.execute("INSERT INTO commits VALUES (3)", "SELECT pg_sleep(0.5)", "INSERT INTO commits VALUES (4)")
 	replica.stop(syscall.SIGINT)

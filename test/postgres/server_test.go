@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -174,6 +175,9 @@ func (i *installation) startServer(name string, settings ...string) *server {
 	require.NoError(i.t, err)
 	port := int(netip.MustParseAddrPort(address).Port())
 	arguments := []string{"-D", name, "-p", strconv.Itoa(port), "-h", "127.0.0.1", "-k", ""}
+	if slices.Contains(settings, synchronousSetting) {
+		arguments = append(arguments, "-c", "synchronous_commit=on") // A later value overrides it.
+	}
 	for _, setting := range settings {
 		arguments = append(arguments, "-c", setting)
 	}

@@ -9,7 +9,7 @@ import (
 func TestPostgresCorrectedSubscriptionCountsUntilItsWorkerEndsItsTransaction(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	primary := f.startUnprivilegedReceiver()
+	primary := f.startCheckedPrimary(func(primary *server) { f.attachAsDocumented(primary) })
 	f.initDatabase("publisher", smallSegments)
 	publisher := f.startServer("publisher", "wal_level=logical").awaitWritable()
 	publisher.execute("CREATE TABLE commits (id bigint)", "CREATE PUBLICATION feed FOR TABLE commits")

@@ -1,13 +1,8 @@
 package postgres
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
-
-	"github.com/epochlog/epochlog/internal/lab/clustertest"
-	"github.com/epochlog/epochlog/internal/lab/require"
-	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 // startCheckedPrimary returns once the log has stored a check.
@@ -20,41 +15,13 @@ func (f *fixture) startCheckedPrimary(startReceiving func(*server)) *server {
 	return primary
 }
 
-func TestPostgresFenceTrustsAStoredCheckOnlyIfTheLogKeptRunning(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, clustertest.NewStableTopology())
-	primary := f.startCheckedPrimary(func(primary *server) { f.attachUnprivileged(primary) })
-	// The host of both primaries is lost.
-	primary.stop(syscall.SIGQUIT)
-	lostName := f.cluster.GetStatus().Primary
-	require.NoError(t, f.cluster.Kill(lostName))
-	f.cluster.AwaitStatus("another primary", func(status *admin.Status) bool { return status.Writable && status.Primary != lostName })
-	f.cluster.MustRun("", "postgres", "fence")
-
-	names := []string{"main-1", "main-2", "main-3", "east-1"}
-	require.NoError(t, f.cluster.Start(lostName))
-	require.NoError(t, f.cluster.Kill(names...))
-	require.NoError(t, f.cluster.Start(names...))
-	f.cluster.AwaitHealthy()
-	f.expectStatus(3, "during an outage of the log", "", "postgres", "fence")
-	f.cluster.MustRun("", "postgres", "fence", "--accept-async", "unverified")
-
-	// After a loss of power, Patroni starts the old primary as a standby.
-	f.writeFile("primary/standby.signal", "")
-	restarted := f.startServer("primary", fmt.Sprint("port=", primary.getPort()))
-	restarted.dsn = primary.dsn
-	restarted.awaitCondition("pg_is_in_recovery()")
-	f.cluster.MustRun("", "postgres", "fence")
-}
-
 func TestPostgresUnseenReloadCountsUntilTheLogHasTheEarlierWAL(t *testing.T) {
 	t.Parallel()
 	for _, checker := range []string{"fence", "receiver"} {
 		t.Run(checker, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, nil)
-			var receiver *process
-			primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+			primary, receiver := f.startUnpinnedPrimary()
 			resume := func() { f.startReceiver(primary) }
 			if checker == "fence" {
 				receiver.stop(syscall.SIGTERM)
@@ -102,7 +69,7 @@ func TestPostgresRefusedSnapshotStoresNoException(t *testing.T) {
 	f.cluster.MustRun("", "postgres", "fence")
 }
 
-// While the log does not answer, the receiver reads the settings of a server that it has not yet accepted.
+// While the log does not answer, the receiver is connected to a server that it has not yet accepted.
 func TestPostgresReceiverReportsNoExceptionOfARefusedSnapshot(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
@@ -117,24 +84,22 @@ func TestPostgresReceiverReportsNoExceptionOfARefusedSnapshot(t *testing.T) {
 		f.cluster.Must(f.cluster.Pause(member.Name))
 	}
 	spare := f.startReceiver(snapshot)
-	spare.awaitOutput("commits are not protected while the log is unreachable")
+	snapshot.awaitCondition("count(*) > 0 FROM pg_stat_replication")
 	for _, member := range members {
 		f.cluster.Must(f.cluster.Resume(member.Name))
 	}
 	spare.awaitOutput("another receiver still lists the database")
-	// The fence merges the status of all receivers, and would refuse because of the snapshot's exception "server".
-	f.cluster.MustRun("", "postgres", "fence", "--accept-async", "unverified")
+	f.cluster.MustRun("", "postgres", "fence")
 }
 
 func TestPostgresLaggingStreamDoesNotHideAReload(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	var link *proxy
-	var receiver *process
-	primary := f.startCheckedPrimary(func(primary *server) {
-		link = startProxy(t, primary.getAddress())
-		receiver = f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
-	})
+	f.initDatabase("primary", smallSegments)
+	primary := f.startUnpinnedServer("primary")
+	link := startProxy(t, primary.getAddress())
+	receiver := f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+	primary.execute("CREATE TABLE commits (id bigint)")
 	link.bytesPerSecond.Store(256 << 10)
 	primary.changeSetting("synchronous_commit", "local")
 	primary.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 30 << 20))")

@@ -27,9 +27,10 @@ import (
 
 const (
 	// stepTimeout bounds each step, apart from its phases.
-	stepTimeout       = 90 * time.Second
-	probeInterval     = 10 * time.Millisecond
-	synchronousOption = "synchronous_standby_names=epochlog"
+	stepTimeout   = 90 * time.Second
+	probeInterval = 10 * time.Millisecond
+	// On the command line, these let the fence pass after the server's loss.
+	standbyNamesOption, commitLevelOption = "synchronous_standby_names=epochlog", "synchronous_commit=on"
 )
 
 // Options configures Run.
@@ -132,7 +133,7 @@ func (d *demo) startPrimary(ctx context.Context) (err error) {
 	if err := runCommand(ctx, d.newCommand("initdb", "--pgdata", d.primary.name, "--username=postgres", "--auth=scram-sha-256", "--pwfile=password", "--no-sync")); err != nil {
 		return err
 	}
-	if err := d.startServer(ctx, d.primary, synchronousOption); err != nil {
+	if err := d.startServer(ctx, d.primary, standbyNamesOption, commitLevelOption); err != nil {
 		return err
 	}
 	if d.report.Version, err = queryValue[string](ctx, d.primary.dsn, "SHOW server_version"); err != nil {
@@ -164,7 +165,8 @@ func (d *demo) startReplica(ctx context.Context) error {
 	// The paths are relative to the data directory.
 	conninfo := formatHost(address) + " user=replica sslmode=verify-full sslrootcert=../replica-bundle/tls/authority.pem " +
 		"sslcert=../replica-bundle/tls/certificate.pem sslkey=../replica-bundle/tls/key.pem"
-	if err := d.startServer(ctx, d.replica, "primary_conninfo="+conninfo, synchronousOption, "wal_keep_size=1GB"); err != nil {
+	if err := d.startServer(ctx, d.replica, "primary_conninfo="+conninfo, standbyNamesOption, commitLevelOption,
+		"wal_keep_size=1GB"); err != nil {
 		return err
 	}
 	if _, err := d.measureVisibility(ctx, 0, func() error { return nil }); err != nil { // The replica catches up.

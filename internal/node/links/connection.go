@@ -91,7 +91,6 @@ func (c *connection) dial() {
 		c.fail(err)
 		return
 	}
-	c.hub.lastConnectTime.Store(new(time.Now()))
 	c.hub.Post(func(time.Time) {
 		c.isConnected, c.unansweredSince = true, time.Time{}
 		for _, ch := range c.channels {

@@ -17,7 +17,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/poller"
@@ -72,16 +71,6 @@ type Hub struct {
 
 	dialed  map[wire.Endpoint]*connection
 	stripes transport.StripeRegistry
-	// lastConnectTime is when the latest dial succeeded, or nil.
-	lastConnectTime atomic.Pointer[time.Time]
-}
-
-// GetLastConnectTime returns when the latest dial succeeded, or zero. Any goroutine may call it.
-func (h *Hub) GetLastConnectTime() time.Time {
-	if connectTime := h.lastConnectTime.Load(); connectTime != nil {
-		return *connectTime
-	}
-	return time.Time{}
 }
 
 // Dial answers with HandleConnected or HandleClosed, unless the replica has already closed link.

@@ -20,6 +20,14 @@ var databaseGauges = newGaugeGroup(nil, []gauge[*wire.ReceiverStatus]{
 			}
 			return convertBool(isSynchronous)
 		})},
+	{"postgres_pinned", "1 if the database's synchronous settings are on the server's command line, which a failover after its loss needs. " +
+		"NaN unless it is attached and they can be read.",
+		requireReceiver(func(r *wire.ReceiverStatus) float64 {
+			if r.UnpinnedReason == "" && r.UnverifiedReason != "" {
+				return math.NaN()
+			}
+			return convertBool(r.UnpinnedReason == "")
+		})},
 	{"postgres_ahead_bytes", "WAL that the database has flushed and the log has not saved. NaN unless it is attached.",
 		requireReceiver(func(r *wire.ReceiverStatus) float64 { return float64(r.AheadBytes) })},
 })

@@ -26,6 +26,8 @@ type DatabaseStatus struct {
 	// Synchronous is true if commits wait for the log. If it is false, Detail names the
 	// setting. It is nil if they cannot all be read, and Detail then says why.
 	Synchronous *bool `json:"synchronous"`
+	// UnpinnedReason, if set, names the settings that can change without a restart. A fence then fails if the server does not answer.
+	UnpinnedReason string `json:"unpinned_reason,omitempty"`
 	// AcceptedExceptions names the settings whose commits do not wait, as the operator has accepted.
 	AcceptedExceptions []string `json:"accepted_exceptions,omitempty"`
 	// AheadBytes is the WAL that the database has flushed and the log has not saved.
@@ -72,6 +74,7 @@ func describeDatabase(status *Status, replies replySet) *DatabaseStatus {
 	if streaming := wire.FindReceiver(receivers, wire.ReceiverStreaming); streaming != nil {
 		database.Attached, database.AheadBytes, database.isAsyncAccepted = true, new(streaming.AheadBytes), streaming.IsAsyncAccepted
 		database.Receiver, database.IsEmbedded, database.Server, database.Timeline = streaming.Name, streaming.IsEmbedded, streaming.Server, streaming.Timeline
+		database.UnpinnedReason = streaming.UnpinnedReason
 		database.setSynchronous(streaming)
 	} else if len(receivers) > 0 {
 		first := cmp.Or(wire.FindReceiver(receivers, wire.ReceiverDetached), &receivers[0])
@@ -105,11 +108,18 @@ func diagnoseDatabase(status *Status) (findings findingList) {
 		findings.add(SeverityCritical, "database_detached", command, "the database is not attached, so its commits wait or are not saved: %s", database.Detail)
 		return findings
 	case database.Synchronous == nil:
-		findings.add(SeverityWarning, "database_unverified", "", "the database at %s may be unprotected: %s", database.Server, database.Detail)
+		findings.add(SeverityWarning, "database_unverified", "",
+			"the database at %s may be unprotected, and a failover would be refused: %s", database.Server, database.Detail)
 	case !*database.Synchronous && database.isAsyncAccepted:
 		findings.add(SeverityWarning, "database_async", "", "the database at %s is unprotected, which --async-timeout 0 accepts: %s", database.Server, database.Detail)
 	case !*database.Synchronous:
 		findings.add(SeverityCritical, "database_async", "", "the database at %s is unprotected: %s", database.Server, database.Detail)
+	}
+	if database.UnpinnedReason != "" {
+		findings.add(SeverityWarning, "database_unpinned", "epochlog postgres wrap --help",
+			"after the loss of the database at %s, a failover would be refused, since its settings could change unseen: "+
+				"%s, expected \"command line\"",
+			database.Server, database.UnpinnedReason)
 	}
 	if *database.AheadBytes > databaseAheadWarning {
 		findings.add(SeverityWarning, "database_ahead", "", "the database at %s has %s of WAL that the log lacks",
@@ -148,6 +158,9 @@ func assessDatabase(status *Status, committed *topology.Configuration) Progress 
 		return newDone("%s takes over when the receiver %s stops", status.Primary, status.Database.Receiver)
 	case status.Database.Detail != "":
 		return newDone("%s streams from %s, but %s", status.Primary, status.Database.Server, status.Database.Detail)
+	case status.Database.UnpinnedReason != "":
+		return newDone("%s streams from %s, whose commits wait for the log; "+
+			"after its loss a failover would be refused, as `epochlog check` explains", status.Primary, status.Database.Server)
 	default:
 		return newDone("%s streams from %s, whose commits wait for the log", status.Primary, status.Database.Server)
 	}

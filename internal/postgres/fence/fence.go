@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/postgres/commitcheck"
 	"github.com/epochlog/epochlog/internal/postgres/datadir"
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/lineage"
@@ -27,10 +27,6 @@ import (
 const (
 	fenceApplicationName = "epochlog fence"
 	replayPollInterval   = 100 * time.Millisecond
-	// stoppingTimeout is how long the fence waits for the end of a shutdown. It outlasts one attempt of the receiver, whose report may be that old.
-	stoppingTimeout = 2 * dsn.DefaultConnectTimeout
-	// reconnectTimeout is how long the fence waits for receivers to report. It outlasts an attempt that began in an outage of the log, and the next one.
-	reconnectTimeout = logview.ReportTimeout + 2*wire.ReceiverReportInterval
 	// maxCheckAge is how long saving and replaying may take before the old primary is checked again.
 	maxCheckAge = time.Second
 	// replayStallTimeout is how long a replica may replay nothing and receive nothing before its walreceiver is restarted.
@@ -58,7 +54,7 @@ type State struct {
 	LSN      string             `json:"lsn"`
 	// FencedTimeline is the newest timeline whose servers are refused, or 0.
 	FencedTimeline walformat.Timeline `json:"fenced_timeline"`
-	// UnverifiedReason, if set, says why the receiver could not check the old primary, which the options have accepted.
+	// UnverifiedReason, if set, says why nothing proves that the old primary's commits wait, which the options have accepted.
 	UnverifiedReason string `json:"unverified_reason,omitempty"`
 }
 
@@ -75,16 +71,24 @@ func getFenceState(a *logview.View) State {
 // fence is refused, and the receiver finds the fence when it rereads the log's end.
 func Fence(ctx context.Context, logClient *client.Client, options Options) (State, error) {
 	var candidate *replica
+	var oldPrimary assessment
 	a, err := OpenLastSection(ctx, logClient)
-	var oldPrimary *wire.ReceiverStatus
 	if err == nil {
-		oldPrimary, err = checkOldPrimary(ctx, logClient, &options)
+		oldPrimary, err = assessOldPrimary(ctx, logClient, options)
 	}
 	checkedAt := time.Now()
+	if err == nil {
+		options.AcceptedNames = slices.Concat(options.AcceptedNames, oldPrimary.AcceptedNames)
+		err = oldPrimary.refuseUnaccepted(options.AcceptedNames)
+	}
 	if err == nil && options.DSN != "" {
 		if candidate, err = connectReplica(ctx, options.DSN); err == nil {
 			defer candidate.Conn.Conn().Close()
 			err = candidate.checkPromotable(ctx, a, options)
+		}
+		if err == nil {
+			oldPrimary.addUncheckedTimeline(candidate.Flushed.Timeline)
+			err = oldPrimary.refuseUnaccepted(options.AcceptedNames)
 		}
 	}
 	if err != nil {
@@ -95,13 +99,11 @@ func Fence(ctx context.Context, logClient *client.Client, options Options) (Stat
 		// The replica may follow a promoted server that no receiver has reached yet.
 		added = logview.Fence{Timeline: max(added.Timeline, candidate.Flushed.Timeline), Time: candidate.time}
 	}
-	appendStartedAt := time.Now()
 	if a.Fence.Merge(added) != a.Fence {
 		if _, err := logClient.Append(ctx, logview.EncodeFence(a.Database, added)); err != nil {
 			return State{}, fmt.Errorf("save the fence: %w", err)
 		}
 	}
-	hadOutage := time.Since(appendStartedAt) > reconnectTimeout
 	confirmReplay := func() (State, error) {
 		state, err := awaitReplay(ctx, logClient, added.Timeline, candidate)
 		if err == nil && candidate != nil {
@@ -111,9 +113,12 @@ func Fence(ctx context.Context, logClient *client.Client, options Options) (Stat
 	}
 	state, err := confirmReplay()
 	if err == nil && time.Since(checkedAt) > maxCheckAge {
-		if err = recheckOldPrimary(ctx, logClient, options, hadOutage); err == nil {
+		if err = recheckOldPrimary(ctx, logClient, options); err == nil {
 			state, err = confirmReplay()
 		}
+	}
+	if err == nil {
+		err = confirmStoredState(ctx, logClient, options, candidate, oldPrimary)
 	}
 	state.UnverifiedReason = oldPrimary.UnverifiedReason
 	if err != nil {
@@ -135,99 +140,6 @@ func OpenLastSection(ctx context.Context, logClient *client.Client) (*logview.Vi
 	return a, err
 }
 
-// checkOldPrimary fails unless the last check, by a receiver or else by this process, has found that a fence would stop every COMMIT.
-// It adds the exceptions that are accepted for the receiver to options.
-func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Options) (*wire.ReceiverStatus, error) {
-	reporter := logClient.NewReceiverReporter()
-	defer reporter.Close()
-	report := &wire.ReceiverStatus{State: wire.ReceiverQuery}
-	var probe pgserver.PrimaryProbe
-	for startedAt := (time.Time{}); report.State == wire.ReceiverQuery; {
-		var err error
-		queriedAt := time.Now()
-		if report, err = logview.QueryPrimary(ctx, reporter, wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: report.CheckID}); err != nil {
-			return nil, fmt.Errorf("ask the log's primary for the receiver's report: %w", err)
-		}
-		// An outage of the log before its first answer gives a receiver no time to reconnect.
-		if startedAt = cmp.Or(startedAt, time.Now()); report.State == wire.ReceiverQuery || report.State == wire.ReceiverStreaming && report.CheckID != 0 {
-			continue
-		}
-		// The receiver that made the last check may have ended.
-		a, err := OpenLastSection(ctx, logClient)
-		if err != nil {
-			return nil, err
-		}
-		stored, _, err := a.ReadSourceState(ctx)
-		if err != nil {
-			return nil, err
-		}
-		primary, err := logview.RemoteLog{Client: logClient}.DescribePrimary(ctx)
-		if err != nil {
-			return nil, err
-		}
-		isShutDown := a.EndsWithShutdown(ctx)
-		checkSource(ctx, &probe, a, stored, *options)
-		if err := probe.StoreResult(ctx, logview.RemoteLog{Client: logClient}, a, &stored); errors.Is(err, client.ErrConflict) {
-			report.State = wire.ReceiverQuery
-			continue
-		} else if err != nil {
-			return nil, fmt.Errorf("save the check of the old primary: %w", err)
-		}
-		stored.MergeInto(report, isShutDown)
-		MergeUnconfirmed(a, report, stored)
-		isUndecided := probe.MergeInto(report, stored.Host, isShutDown)
-		// Without that answer, a shutdown or a node that has run since the last WAL or repeated check, nothing shows that the log could store each result.
-		isSilent := stored.Host != "" && !isShutDown && !probe.HasAnswer
-		if isSilent && !slices.Contains(report.CheckedHosts, stored.Host) {
-			if err := mergeOutage(ctx, a, report, stored.Host, primary.UnattachedStartTime); err != nil {
-				return nil, err
-			}
-		}
-		// A receiver that is reconnecting may be all that knows the last settings of a server that does not answer.
-		mayBeReconnecting := len(report.ListedHosts) == 0 || report.ReportingDuration < reconnectTimeout
-		isAwaitingReport := isSilent && mayBeReconnecting && queriedAt.Sub(startedAt) < reconnectTimeout
-		if isAwaitingReport || (isUndecided || !isShutDown && slices.Contains(report.StoppingHosts, stored.Host)) && time.Since(startedAt) < stoppingTimeout {
-			report.State = wire.ReceiverQuery
-			wait.Sleep(ctx, replayPollInterval)
-		}
-	}
-	options.AcceptedNames = slices.Concat(options.AcceptedNames, report.AcceptedNames)
-	normalizeUnverified(report)
-	return report, refuseExceptions("a fence may not stop the old primary's commits", report.Exceptions, options.AcceptedNames)
-}
-
-// normalizeUnverified gives report both an UnverifiedReason and unverifiedException, if it has either.
-func normalizeUnverified(report *wire.ReceiverStatus) {
-	if index := slices.IndexFunc(report.Exceptions, func(exception wire.AsyncException) bool { return exception.Name == logview.UnverifiedException }); index >= 0 {
-		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, report.Exceptions[index].Reason)
-	} else if report.UnverifiedReason != "" {
-		report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: logview.UnverifiedException, Reason: report.UnverifiedReason})
-	}
-}
-
-// mergeOutage makes report unverified if the log's primary started, at startTime, after the last check of host that the log has stored.
-func mergeOutage(ctx context.Context, a *logview.View, report *wire.ReceiverStatus, host string, startTime time.Time) error {
-	if !startTime.After(a.LastTime) {
-		return nil
-	}
-	checkTime, err := a.FindLastCheckTime(ctx)
-	if err == nil && startTime.After(checkTime) {
-		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("the log's primary has restarted since its last WAL and stored check, "+
-			"and %s does not answer, so its settings may have changed during an outage of the log", host))
-	}
-	return err
-}
-
-// recheckOldPrimary finds a setting that has changed while the fence waited. A failover often stops or restarts the old primary
-// at this point, so `unverified` counts only if hadOutage, during which the log could store no result.
-func recheckOldPrimary(ctx context.Context, logClient *client.Client, options Options, hadOutage bool) error {
-	if !hadOutage {
-		options.AcceptedNames = append(slices.Clone(options.AcceptedNames), logview.UnverifiedException)
-	}
-	_, err := checkOldPrimary(ctx, logClient, &options)
-	return err
-}
-
 func refuseExceptions(consequence string, exceptions []wire.AsyncException, acceptedNames []string) error {
 	unaccepted := (&wire.ReceiverStatus{Exceptions: exceptions, AcceptedNames: acceptedNames}).ListUnaccepted()
 	if len(unaccepted) == 0 {
@@ -235,7 +147,9 @@ func refuseExceptions(consequence string, exceptions []wire.AsyncException, acce
 	}
 	var flags []string
 	for _, exception := range unaccepted {
-		flags = append(flags, "--accept-async", datadir.ShellQuote(exception.Name))
+		if flag := "--accept-async " + datadir.ShellQuote(exception.Name); !slices.Contains(flags, flag) {
+			flags = append(flags, flag)
+		}
 	}
 	return fmt.Errorf("%s: %s; correct that, or to accept the loss of such commits, pass %s", consequence, wire.DescribeExceptions(unaccepted), strings.Join(flags, " "))
 }
@@ -286,6 +200,7 @@ type replica struct {
 	pgserver.Server
 	replayedLSN walformat.LSN
 	time        walformat.UnixMicroseconds
+	isPinned    bool
 }
 
 func connectReplica(ctx context.Context, connectionString string) (*replica, error) {
@@ -332,7 +247,11 @@ func (r *replica) checkPromotable(ctx context.Context, a *logview.View, options 
 	if err := r.checkExceptions(ctx, a, options); err != nil {
 		return err
 	}
-	if err := checkPatroni(ctx, r.Conn, options.ApplicationName); err != nil {
+	var err error
+	if r.isPinned, err = commitcheck.IsReplicaPinned(ctx, &r.Server); err == nil && !r.isPinned {
+		err = checkPatroni(ctx, r.Conn, options.ApplicationName)
+	}
+	if err != nil {
 		return err
 	}
 	if isCurrent, err := r.hasReplayed(ctx, a); !isCurrent {
@@ -358,23 +277,15 @@ func (r *replica) checkExceptions(ctx context.Context, a *logview.View, options 
 	if err := current.CheckSynchronous(options.ApplicationName); err != nil {
 		return fmt.Errorf("after this replica's promotion, %w", err)
 	}
-	exceptions, err := r.ListExceptions(ctx, current, options.ApplicationName, func(pgserver.StandbyConnection) bool { return false })
-	if err != nil {
-		return err
-	}
 	state, _, err := a.ReadSourceState(ctx)
 	if err != nil {
 		return err
 	}
-	backends, err := pgserver.FindBackends(ctx, state.ListAsyncDefaults(), &r.Server)
+	exceptions, err := commitcheck.ListReplicaExceptions(ctx, &r.Server, current.StandbyNames, options.ApplicationName, state.Defaults)
 	if err != nil {
 		return err
 	}
-	remaining, err := backends.UpdateBackends(ctx, &r.Server, exceptions)
-	if err != nil {
-		return err
-	}
-	return refuseExceptions("after this replica's promotion, some commits would not wait for the log", slices.Concat(exceptions, remaining), options.AcceptedNames)
+	return refuseExceptions("after this replica's promotion, some commits would not wait for the log", exceptions, options.AcceptedNames)
 }
 
 // checkWALAfter fails if the replica is ahead of end and cannot send the WAL from

@@ -33,7 +33,7 @@ func TestFenceOutlastsWALFromThePromotedServer(t *testing.T) {
 		cluster.Must(err)
 		return lineage.ContinueAt(a, source, shared), lineage.CheckDatabase(a, source)
 	}
-	_, err := Fence(t.Context(), logClient, Options{})
+	_, err := Fence(t.Context(), logClient, Options{AcceptedNames: []string{logview.UnverifiedException}})
 	cluster.Must(err)
 	for _, byteCount := range []int{1000, 1 << 20, 0} {
 		if _, err := resume(1, nil); err == nil || receiver.IsPermanent(err) || !strings.Contains(err.Error(), "fenced") {
@@ -50,7 +50,7 @@ func TestFenceWithoutAReplicaStoresNoClockOfItsHost(t *testing.T) {
 	logClient := cluster.NewClient()
 	logtest.WriteWAL(cluster, logClient, &logview.Cursor{Database: logtest.Database, Next: walformat.Position{Timeline: 1, LSN: 1 << 20}}, make([]byte, 1000))
 	requestedAt := time.Now()
-	_, err := Fence(t.Context(), logClient, Options{})
+	_, err := Fence(t.Context(), logClient, Options{AcceptedNames: []string{logview.UnverifiedException}})
 	cluster.Must(err)
 	a, err := logview.OpenView(t.Context(), logClient, logview.Source{})
 	cluster.Must(err)

@@ -22,8 +22,8 @@ const (
 	// HeaderBytes is the size of the header of each record.
 	HeaderBytes = 36
 	// formatVersion is the newest version. Each kind is written in the version that last changed it.
-	formatVersion = 5
-	// firstStateVersion is that of a KindSourceState without ReloadedAt and CommitLevelMarker, which is still read.
+	formatVersion = 6
+	// firstStateVersion is the oldest of a KindSourceState. parseSourceState converts each.
 	firstStateVersion = 4
 	fenceTimeBytes    = 8
 	// maxCompressedWALBytes is a walsender's largest message, with the largest pages.
@@ -54,7 +54,7 @@ const (
 func (k kind) isWAL() bool { return k == KindSection || k == kindWAL }
 
 func (k kind) getVersion() byte {
-	return [...]byte{KindSection: 1, kindWAL: 1, KindFence: 2, KindLift: 2, kindReplicaFence: 3, kindCompressedWAL: 4, KindSourceState: 5}[k]
+	return [...]byte{KindSection: 1, kindWAL: 1, KindFence: 2, KindLift: 2, kindReplicaFence: 3, kindCompressedWAL: 4, KindSourceState: 6}[k]
 }
 
 func (k kind) getOptionalFlag() byte {
@@ -171,7 +171,7 @@ func ParseChunk(record client.Record) (Chunk, error) {
 		data:          data[HeaderBytes:],
 	}
 	isKindValid := parsed.Kind >= KindSection && parsed.Kind <= KindSourceState &&
-		(data[4] == parsed.Kind.getVersion() || parsed.Kind == KindSourceState && data[4] == firstStateVersion)
+		(data[4] == parsed.Kind.getVersion() || parsed.Kind == KindSourceState && data[4] >= firstStateVersion)
 	if isKindValid && parsed.Kind == kindCompressedWAL {
 		wal, err := decompressWAL(parsed.data)
 		if err != nil {

@@ -1,8 +1,6 @@
 package logview
 
 import (
-	"time"
-
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
@@ -23,8 +21,6 @@ type Cursor struct {
 	Limit walformat.LSN
 	// HasPrefix is true if the log holds the WAL just before next.
 	HasPrefix bool
-	// LastTime is the timestamp of the log's last WAL at the start of the session, or that start if the log had none.
-	LastTime time.Time
 	// Fence, if in force, is repeated after each append. A promoted
 	// server may send more WAL of the old timeline, which must stay fenced.
 	Fence Fence

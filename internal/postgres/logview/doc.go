@@ -7,7 +7,7 @@
 // Each record has this header; integers are little-endian.
 //
 //	 0  magic           "PGWL"
-//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5, 4 for kind 6, 5 for kind 7, or 4 without reloaded_at
+//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5, 4 for kind 6, 4 to 6 for kind 7
 //	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence without a time, 4 lifts a fence, 5 is a fence,
 //	                         6 is up to 1 MiB of WAL as one S2 block, 7 is the state of the source as JSON
 //	 6  segment size    u8   base-2 logarithm of wal_segment_size

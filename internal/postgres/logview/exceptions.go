@@ -10,14 +10,16 @@ import (
 const (
 	// ServerException names the server's own settings among the exceptions.
 	ServerException = "server"
-	// CommitLevelMarker accompanies ServerException in the log if its cause includes synchronous_commit. No report has it.
-	CommitLevelMarker = "server:synchronous_commit"
 	// UnverifiedException names the settings of a server that could not be checked.
 	UnverifiedException = "unverified"
 	// StandbyExceptionPrefix precedes an application_name that several standbys have.
 	StandbyExceptionPrefix = "standby:"
 	// RoleDefaultPrefix precedes the role in the name of a default.
 	RoleDefaultPrefix = "role:"
+	// DatabaseDefaultPrefix precedes the database in the name of a default of all roles.
+	DatabaseDefaultPrefix = "database:"
+	// GlobalDefaultName names the default of all roles in all databases.
+	GlobalDefaultName = "role:ALL"
 )
 
 // HasException reports whether one of exceptions has that name.
@@ -32,7 +34,7 @@ func IsStandbyException(exception wire.AsyncException) bool {
 
 // AddException does nothing if report has an exception of that name.
 func AddException(report *wire.ReceiverStatus, added wire.AsyncException) {
-	if added.Name != CommitLevelMarker && !HasException(report.Exceptions, added.Name) {
+	if !HasException(report.Exceptions, added.Name) {
 		report.Exceptions = append(report.Exceptions, added)
 	}
 }

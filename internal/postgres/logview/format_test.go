@@ -66,12 +66,37 @@ func TestSourceStateFormatVersion4(t *testing.T) {
 }
 
 func TestSourceStateFormatVersion5(t *testing.T) {
-	const encoded = `{"host":"db1:5432","reloaded_at":"1.5","exceptions":["server","server:synchronous_commit"],"is_unverified":true,"accepted":["role:a"]}`
+	const encoded = `{"host":"db1:5432","reloaded_at":"1.5","exceptions":["server","server:synchronous_commit","role:a","role:b"],` +
+		`"async_defaults":{"database:c":100,"role:a":9223372036854775807}}`
 	header, _ := hex.DecodeString("5047574c05071401" + "0807060504030201" + "03000000" + "0000000000000000" + "0000000000000000")
-	state := SourceState{Host: "db1:5432", ReloadedAt: "1.5", ExceptionNames: []string{ServerException, CommitLevelMarker}, IsUnverified: true, AcceptedNames: []string{"role:a"}}
+	state := SourceState{
+		Host: "db1:5432", ReloadedAt: "1.5", ExceptionNames: []string{ServerException, "role:a", "role:b"},
+		Defaults: AsyncDefaults{{Name: "database:c", EndTime: 101e6}, {Name: "role:a"}, {Name: "role:b"}},
+	}
+	parsed, err := ParseChunk(client.Record{Data: append(header, encoded...)})
+	if err != nil || parsed.Kind != KindSourceState {
+		t.Fatalf("the record parses as %+v with error %v", parsed, err)
+	}
+	if actual, err := parseSourceState(string(parsed.data)); err != nil || !reflect.DeepEqual(actual, state) {
+		t.Errorf("the state is %+v with error %v, expected %+v", actual, err, state)
+	}
+}
+
+func TestSourceStateFormatVersion6(t *testing.T) {
+	const encoded = `{"host":"db1:5432","timeline":3,"is_pinned":true,"is_successor_pinned":true,"exceptions":["role:a"],` +
+		`"defaults":[{"name":"role:a","role":7,"database":8,"start":1,"end":2}],"changes":[{"lsn":9,"xid":10,"time":11,"is_merged":true}]}`
+	header, _ := hex.DecodeString("5047574c06071401" + "0807060504030201" + "03000000" + "0000000000000000" + "0000000000000000")
+	state := SourceState{
+		Host: "db1:5432", Timeline: 3, IsPinned: true, IsSuccessorPinned: true, ExceptionNames: []string{"role:a"},
+		Defaults: AsyncDefaults{{Name: "role:a", RoleOID: 7, DatabaseOID: 8, StartTime: 1, EndTime: 2}},
+		Changes:  []walformat.CatalogChange{{LSN: 9, TransactionID: 10, Time: 11, IsMerged: true}},
+	}
 	stored := (&Cursor{Database: testDatabase, Next: walformat.Position{Timeline: 3}, State: state.EncodeJSON()}).EncodeState()
 	if actual, err := ParseChunk(client.Record{Data: stored}); err != nil || actual.Kind != KindSourceState || string(stored) != string(header)+encoded {
 		t.Errorf("the record is %q, and parses as %+v with error %v", stored, actual, err)
+	}
+	if actual, err := parseSourceState(encoded); err != nil || !reflect.DeepEqual(actual, state) {
+		t.Errorf("the state is %+v with error %v, expected %+v", actual, err, state)
 	}
 }
 

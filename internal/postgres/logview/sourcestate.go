@@ -10,43 +10,30 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-const (
-	// NotCorrected is the time of a default that no check has found corrected.
-	NotCorrected = math.MaxInt64
-)
-
-// AsyncDefaults maps the name of each default that a check has found asynchronous to the Unix time,
-// on the server's clock, at which a later one found it corrected. It is never changed in place.
-type AsyncDefaults map[string]int64
-
-// IsDefaultName reports whether an exception's name is that of a role's or database's default.
-func IsDefaultName(name string) bool {
-	return strings.HasPrefix(name, RoleDefaultPrefix) || strings.HasPrefix(name, "database:")
+// AsyncDefault is a default of synchronous_commit that does not wait, or a period in which there may have been one.
+type AsyncDefault struct {
+	// Name is that of its exception.
+	Name string `json:"name"`
+	// RoleOID and DatabaseOID select its connections, whatever their names are by now. 0 stands for all.
+	RoleOID     uint32 `json:"role,omitempty"`
+	DatabaseOID uint32 `json:"database,omitempty"`
+	// A connection may have it if it started from StartTime to EndTime. EndTime is 0 until a check has found it corrected.
+	StartTime walformat.UnixMicroseconds `json:"start,omitempty"`
+	EndTime   walformat.UnixMicroseconds `json:"end,omitempty"`
 }
 
-// ListAsyncDefaults includes those that only a primaryProbe has stored.
-func (s SourceState) ListAsyncDefaults() AsyncDefaults {
-	defaults := make(AsyncDefaults)
-	for _, name := range s.ExceptionNames {
-		if IsDefaultName(name) {
-			defaults[name] = NotCorrected
-		}
-	}
-	maps.Copy(defaults, s.AsyncDefaults)
-	return defaults
+// AppliesTo reports whether the default is one of that role in that database.
+func (d AsyncDefault) AppliesTo(roleOID, databaseOID uint32) bool {
+	return cmp.Or(d.RoleOID, roleOID) == roleOID && cmp.Or(d.DatabaseOID, databaseOID) == databaseOID
 }
 
-// HasSeenReload reports whether a whole check has read reloadedAt. Without StartedAt, only a precheck may have.
-func (s SourceState) HasSeenReload(reloadedAt string) bool {
-	return s.StartedAt != "" && s.ReloadedAt == reloadedAt
-}
+// AsyncDefaults is never changed in place.
+type AsyncDefaults []AsyncDefault
 
 // sectionStateIndex is the index, within a section, of its KindSourceState.
 const sectionStateIndex = 2
@@ -59,55 +46,51 @@ const sectionStateIndex = 2
 type SourceState struct {
 	// Host is the server's address, from identifyHost.
 	Host string `json:"host"`
+	// Timeline is the server's, which is later than the log's until its first WAL is saved. Before version 6 it is 0.
+	Timeline walformat.Timeline `json:"timeline,omitempty"`
 	// User is the receiver's role, with which a fence that has no DSN logs in.
 	User string `json:"user,omitempty"`
 	// ApplicationName is the receiver's name in synchronous_standby_names.
 	ApplicationName string `json:"application_name,omitempty"`
 	// StartedAt is when its postmaster started, which tells it from a copy at any address.
 	StartedAt string `json:"started_at,omitempty"`
-	// ReloadedAt is the reloadTimeExpression that the last check has read.
+	// ReloadedAt is the time of its last reload or start that a check has read.
 	ReloadedAt string `json:"reloaded_at,omitempty"`
+	// IsPinned is true if synchronous_standby_names and synchronous_commit are on the postmaster's command line.
+	IsPinned bool `json:"is_pinned,omitempty"`
+	// IsSuccessorPinned is the same for the replica of the last fence.
+	IsSuccessorPinned bool `json:"is_successor_pinned,omitempty"`
 	// ExceptionNames and IsUnverified are the result of the last check that commits wait for the log.
 	ExceptionNames []string `json:"exceptions,omitempty"`
 	IsUnverified   bool     `json:"is_unverified,omitempty"`
 	AcceptedNames  []string `json:"accepted,omitempty"`
-	// AsyncDefaults outlasts the server, since the connections of its standbys survive their promotion.
-	AsyncDefaults AsyncDefaults `json:"async_defaults,omitempty"`
+	// Defaults outlasts the server, since the connections of its standbys survive their promotion.
+	Defaults AsyncDefaults `json:"defaults,omitempty"`
+	// Changes holds those in the log's WAL that the last check does not include. Each is stored in the append that has its commit.
+	Changes []walformat.CatalogChange `json:"changes,omitempty"`
 	// Targets holds NAME=VALUE for each recovery target among the server's settings, which its backups inherit.
 	Targets []string `json:"targets,omitempty"`
 }
 
 // EncodeJSON returns the payload of the record that stores s.
 func (s SourceState) EncodeJSON() string {
-	encoded, _ := json.Marshal(s) //nolint:errchkjson // It has only strings and booleans.
+	encoded, _ := json.Marshal(s) //nolint:errchkjson // It has only strings, integers and booleans.
 	return string(encoded)
 }
 
-// IsOfServer reports whether the state describes the server at host, whose StartedAt is StartedAt or unknown.
-func (s SourceState) IsOfServer(host, startedAt string) bool {
-	return host == s.Host || startedAt != "" && startedAt == s.StartedAt
+// AddExceptionName does nothing if the state has that name.
+func (s *SourceState) AddExceptionName(name string) {
+	if !slices.Contains(s.ExceptionNames, name) {
+		s.ExceptionNames = append(slices.Clip(s.ExceptionNames), name)
+	}
 }
 
-// MergeInto adds the result of the check to a report. isShutDown is true if the log ends with the server's
-// shutdown, which refuses every check but leaves no commit unsaved.
-func (s SourceState) MergeInto(report *wire.ReceiverStatus, isShutDown bool) {
-	for _, name := range s.ExceptionNames {
-		reason := fmt.Sprintf("at the last check of %s, commits did not wait because of %q", s.Host, name)
-		if name == UnverifiedException {
-			reason = s.Host + " was reloaded or restarted after a receiver's last check, and the log lacks WAL whose commits may not have waited " +
-				"(a receiver can save it, after `epochlog postgres fence --lift` if the timeline is fenced)"
-		}
-		AddException(report, wire.AsyncException{Name: name, Reason: reason})
-	}
-	if len(report.ListedHosts) == 0 { // The list of a running receiver is newer.
-		report.AcceptedNames = append(report.AcceptedNames, s.AcceptedNames...)
-	}
-	if isShutDown {
-		report.UnverifiedReason = ""
-	}
-	if !isShutDown && (s.IsUnverified || slices.Contains(report.StoppingHosts, s.Host)) || slices.Contains(report.RefusingHosts, s.Host) {
-		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("%s has answered the receiver, which could not check that its commits wait for the log", s.Host))
-	}
+// AppendSourceState saves state while no receiver streams. It fails with client.ErrConflict if the log has grown since a was opened.
+func (a *View) AppendSourceState(ctx context.Context, log ReceiverLog, state SourceState) error {
+	appends := log.NewPipeline(ctx, nil)
+	record := append(EncodeMarker(a.Database, KindSourceState, a.Last.Timeline), state.EncodeJSON()...)
+	err := appends.AppendAt(a.EndOffset, func(client.Offset, error) {}, record)
+	return cmp.Or(appends.Close(), err)
 }
 
 // ReadSourceState returns the state at the log's end, and the encoded state of its last section. Each is zero if it is not stored.
@@ -116,33 +99,6 @@ func (a *View) ReadSourceState(ctx context.Context) (state SourceState, sectionS
 		state, err = parseSourceState(cmp.Or(a.TailState, sectionState))
 	}
 	return state, sectionState, err
-}
-
-// FindLastCheckTime returns the latest timestamp at which the log has stored something for a streaming receiver: its last WAL, or
-// two equal states in a row. Only such a receiver appends those, after a successful check that follows a new connection to a standby.
-func (a *View) FindLastCheckTime(ctx context.Context) (time.Time, error) {
-	checkTime, start := a.LastTime, a.lastOffset+1
-	if start >= a.EndOffset {
-		return checkTime, nil
-	}
-	reader := a.newProbeReader(start, a.EndOffset)
-	defer reader.Close()
-	var previousState string
-	for range a.EndOffset - start {
-		record, err := reader.Next(ctx)
-		if err != nil {
-			return time.Time{}, err
-		}
-		var state string
-		if current, err := ParseChunk(record); err == nil && current.Kind == KindSourceState {
-			state = string(current.data)
-		}
-		if state != "" && state == previousState {
-			checkTime = record.Time
-		}
-		previousState = state
-	}
-	return checkTime, nil
 }
 
 // FindSourceState returns the state at the start of the section of position, or zero if the log lacks it.
@@ -167,9 +123,32 @@ func (a *View) readSectionState(ctx context.Context, sectionOffset client.Offset
 	return found.state, err
 }
 
-func parseSourceState(encoded string) (state SourceState, err error) {
-	if err := json.Unmarshal([]byte(cmp.Or(encoded, "{}")), &state); err != nil {
+// parseSourceState converts the defaults of versions 4 and 5. Those have no OIDs, so each then applies to every connection before its end.
+func parseSourceState(encoded string) (SourceState, error) {
+	var stored struct {
+		SourceState
+		// EndSeconds has math.MaxInt64 for a default that has not ended.
+		EndSeconds map[string]int64 `json:"async_defaults"`
+	}
+	if err := json.Unmarshal([]byte(cmp.Or(encoded, "{}")), &stored); err != nil {
 		return SourceState{}, fmt.Errorf("%w: its record of the source's state is invalid: %w", walformat.ErrMismatch, err)
+	}
+	state := stored.SourceState
+	if len(state.Defaults) > 0 {
+		return state, nil
+	}
+	// In version 5, this name accompanied ServerException.
+	state.ExceptionNames = slices.DeleteFunc(state.ExceptionNames, func(name string) bool { return name == "server:synchronous_commit" })
+	names := slices.AppendSeq(slices.Clone(state.ExceptionNames), maps.Keys(stored.EndSeconds))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		converted := AsyncDefault{Name: name}
+		if seconds := stored.EndSeconds[name]; seconds != 0 && seconds != math.MaxInt64 {
+			converted.EndTime = walformat.UnixMicroseconds(seconds+1) * 1e6 // It was rounded.
+		}
+		if strings.HasPrefix(name, RoleDefaultPrefix) || strings.HasPrefix(name, DatabaseDefaultPrefix) {
+			state.Defaults = append(state.Defaults, converted)
+		}
 	}
 	return state, nil
 }

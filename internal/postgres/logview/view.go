@@ -41,10 +41,6 @@ type View struct {
 	First, Last            Chunk
 	FirstOffset, EndOffset client.Offset
 	Fence                  Fence
-	// LastTime is the timestamp of last's record, on the clock of the primary that appended it.
-	LastTime time.Time
-	// lastOffset is the offset of that record.
-	lastOffset client.Offset
 	// TailState is the data of the last KindSourceState after last, or empty.
 	TailState string
 	// IsSuffix is true if the archive omits records that the log's primary would have to fetch from another node.
@@ -97,7 +93,7 @@ func (a *View) readEnd(ctx context.Context) (*View, error) {
 	if err != nil {
 		return a, err
 	}
-	a.Last, a.LastTime, a.lastOffset = end.last, end.lastTime, end.lastOffset
+	a.Last = end.last
 	if a.Fence, a.TailState = end.fence, end.state; a.Fence.Timeline < a.Last.Timeline {
 		a.Fence = Fence{} // The receiver moved to a later timeline before the fence was saved.
 	}
@@ -220,7 +216,7 @@ func (a *View) readBackward(ctx context.Context, end client.Offset) (tail, error
 		if !later.isLifted {
 			later.fence, later.isLifted = later.fence.Merge(current.fence), current.isLifted
 		}
-		later.last, later.lastTime, later.lastOffset = current.last, current.lastTime, current.lastOffset
+		later.last = current.last
 		if later.state = cmp.Or(later.state, current.state); current.last.Kind.isWAL() {
 			return later, nil
 		}
@@ -232,11 +228,9 @@ func (a *View) readBackward(ctx context.Context, end client.Offset) (tail, error
 // tail is the last chunk of a section in a range of records, if there is one,
 // and the effect of the records after it.
 type tail struct {
-	last       Chunk
-	lastTime   time.Time
-	lastOffset client.Offset
-	fence      Fence
-	state      string
+	last  Chunk
+	fence Fence
+	state string
 	// isLifted is true if no fence before the range counts.
 	isLifted bool
 }
@@ -262,7 +256,7 @@ func (a *View) readTail(ctx context.Context, start, end client.Offset) (tail, er
 			found.state = string(current.data)
 		default:
 			current.data = append(found.last.data[:0], current.data...)
-			found = tail{last: current, lastTime: record.Time, lastOffset: record.Offset}
+			found = tail{last: current}
 		}
 	}
 	return found, nil

@@ -41,8 +41,6 @@ type Server struct {
 	ListedHosts []string
 	IsAccepted  bool
 	HasSlot     bool
-	// StartedAt is the StartedAt of sourceState, if awaitLog has read it.
-	StartedAt string
 	// SlotStart is the oldest WAL that the slot retains, or 0 if it retains none.
 	SlotStart walformat.LSN
 	// maxClockOffset bounds how far the server's clock is ahead of this host's. ReadWAL sets it.

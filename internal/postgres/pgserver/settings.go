@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
@@ -79,25 +80,22 @@ func (s Settings) CheckSynchronous(name string) error {
 	if !IsStandbyRequired(s.StandbyNames, name) {
 		return fmt.Errorf("%w, so a COMMIT can return before it is saved: synchronous_standby_names is '%s', expected '%s' or a list such as 'FIRST 2 (%[3]s, other)', which needs all of its names",
 			ErrNotSynchronous, s.StandbyNames, name)
-	} else if err := checkCommitLevel(s.SynchronousCommit); err != nil {
+	} else if err := CheckCommitLevel(s.SynchronousCommit); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSynchronous, err)
 	}
 	return nil
 }
 
-// ListExceptions returns the failure of CheckSynchronous as an exception, with commitLevelMarker if that applies.
+// ListExceptions returns the failure of CheckSynchronous as an exception.
 func (s Settings) ListExceptions(name string) (exceptions []wire.AsyncException) {
 	if err := s.CheckSynchronous(name); err != nil {
 		exceptions = append(exceptions, wire.AsyncException{Name: logview.ServerException, Reason: DescribeProblem(err)})
 	}
-	if err := checkCommitLevel(s.SynchronousCommit); err != nil {
-		exceptions = append(exceptions, wire.AsyncException{Name: logview.CommitLevelMarker, Reason: err.Error()})
-	}
 	return exceptions
 }
 
-// checkCommitLevel takes any spelling of a value of synchronous_commit, since ALTER ROLE stores it as typed.
-func checkCommitLevel(level string) error {
+// CheckCommitLevel takes any spelling of a value of synchronous_commit, since ALTER ROLE stores it as typed.
+func CheckCommitLevel(level string) error {
 	switch strings.ToLower(level) {
 	case "on", "true", "yes", "1", "remote_write":
 		return nil
@@ -108,9 +106,9 @@ func checkCommitLevel(level string) error {
 	}
 }
 
-// parseStandbyNames returns the names, in lower case, of a valid value of
+// ParseStandbyNames returns the names, in lower case, of a valid value of
 // synchronous_standby_names, and the number of standbys for which a COMMIT waits.
-func parseStandbyNames(standbyNames string) (members []string, requiredCount int) {
+func ParseStandbyNames(standbyNames string) (members []string, requiredCount int) {
 	members, requiredCount = standbyTokenPattern.FindAllString(strings.ToLower(standbyNames), -1), 1
 	if index := slices.Index(members, "("); index > 0 {
 		requiredCount, _ = strconv.Atoi(members[index-1]) // The server has validated it.
@@ -128,9 +126,18 @@ func parseStandbyNames(standbyNames string) (members []string, requiredCount int
 // synchronous_standby_names without the one with the given name. Being
 // listed is not enough: with "a, b", b takes over as soon as a disconnects.
 func IsStandbyRequired(standbyNames, name string) bool {
-	members, requiredCount := parseStandbyNames(standbyNames)
+	members, requiredCount := ParseStandbyNames(standbyNames)
 	others := slices.DeleteFunc(slices.Clone(members), func(member string) bool { return strings.EqualFold(member, name) })
 	return !slices.Contains(members, "*") && len(others) < len(members) && len(others) < requiredCount
+}
+
+// MayBePrimary reports whether the error of a connection attempt is an answer of a server that may still commit.
+// Any answer is, such as a TLS alert, unless it says that the server is a standby, or is starting.
+func MayBePrimary(err error) bool {
+	if HasSQLState(err, ClassShutdown) {
+		return IsShuttingDown(err)
+	}
+	return !errors.Is(err, dsn.ErrStandbyServer) && !dsn.IsUnanswered(err)
 }
 
 // IsLoginRefused reports whether the server rejected the role or the database.

@@ -1,7 +1,6 @@
 package pgserver
 
 import (
-	"strings"
 	"testing"
 )
 
@@ -14,22 +13,6 @@ func TestIsStandbyRequired(t *testing.T) {
 	} {
 		if actual := IsStandbyRequired(standbyNames, "epochlog"); actual != expected {
 			t.Errorf("synchronous_standby_names = '%s': required is %t, expected %t", standbyNames, actual, expected)
-		}
-	}
-}
-
-func TestFindDuplicateStandbys(t *testing.T) {
-	for _, test := range []struct{ standbyNames, connected, expected string }{
-		{"epochlog", "other other", ""},
-		{"epochlog", "EpochLog", "epochlog"},
-		{"FIRST 2 (epochlog, a)", "a", ""},
-		{"FIRST 2 (epochlog, a)", "epochlog", ""},
-		{"FIRST 2 (epochlog, a)", "a A", "a"},
-		{"ANY 3 (epochlog, a, b)", "a a", ""},
-		{"ANY 3 (epochlog, a, b)", "b a a", "a"},
-	} {
-		if actual := strings.Join(FindDuplicateStandbys(test.standbyNames, "epochlog", strings.Fields(test.connected)), " "); actual != test.expected {
-			t.Errorf("%+v: the duplicates are %q", test, actual)
 		}
 	}
 }

@@ -1,29 +1,17 @@
 package pgserver
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
-	"github.com/epochlog/epochlog/internal/postgres/logview"
 )
 
-// StartTimeQuery selects when the postmaster started.
-const StartTimeQuery = "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())"
-
-// NewAsyncBackends returns the defaults among the exceptions, whose backends are not yet known.
-// The empty name of wire.BoundExceptions may stand for any default, so it counts as that of all roles.
-func NewAsyncBackends(s logview.SourceState) AsyncBackends {
-	backends := make(AsyncBackends)
-	for _, name := range s.ExceptionNames {
-		backends[cmp.Or(name, formatDefaultName("", ""))] = backendSet{}
-	}
-	return backends
-}
+// startTimeQuery selects when the postmaster started.
+const startTimeQuery = "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())"
 
 // ReadStartTime returns the StartedAt of a server, on a connection of ConnectSQL.
 func (s *Server) ReadStartTime(ctx context.Context) (string, error) {
-	row, err := s.QueryRow(ctx, StartTimeQuery, 1)
+	row, err := s.QueryRow(ctx, startTimeQuery, 1)
 	if err != nil {
 		return "", err
 	}
@@ -35,7 +23,7 @@ func (s *Server) HasStartTime(ctx context.Context, startedAt string) (bool, erro
 	if startedAt == "" {
 		return false, nil
 	}
-	actual, err := s.QueryValue(ctx, StartTimeQuery)
+	actual, err := s.QueryValue(ctx, startTimeQuery)
 	return actual == startedAt, err
 }
 

@@ -2,7 +2,6 @@ package receiver
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -12,86 +11,37 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
-	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// newResumedWatcher returns the watcher of a new session, for a server that the previous session has verified.
-func newResumedWatcher() *settingsWatcher {
-	return &settingsWatcher{
-		receiver: &receiver{options: ReceiveOptions{ApplicationName: "epochlog", Logger: slog.New(slog.DiscardHandler)}, reports: newReporter(nil)},
-		current:  pgserver.Settings{StandbyNames: "epochlog", SynchronousCommit: "on"},
-		state:    logview.SourceState{StartedAt: "1"},
-		unsaved:  make(pgserver.UnsavedCommits),
-	}
+func newUncheckedWatcher() *settingsWatcher {
+	return &settingsWatcher{receiver: &receiver{options: ReceiveOptions{Logger: slog.New(slog.DiscardHandler)}, reports: newReporter(nil)}}
 }
 
-func TestCrashDuringTheFirstCheckKeepsTheStoredResult(t *testing.T) {
+// A host that crashes sends no reset, so a timeout is among the causes.
+func TestLossOfTheServerKeepsTheStoredResult(t *testing.T) {
 	for _, cause := range []error{
-		io.ErrUnexpectedEOF, &net.OpError{Err: syscall.ECONNREFUSED}, &net.OpError{Err: syscall.ECONNRESET},
+		io.ErrUnexpectedEOF, &net.OpError{Err: syscall.ECONNREFUSED}, &net.OpError{Err: syscall.ECONNRESET}, context.DeadlineExceeded,
+		pgconn.ErrConnClosed,
 		&pgconn.PgError{Code: pgserver.StateCannotConnectNow, Message: "the database system is in recovery mode"},
 	} {
-		require.Equal(t, "isConclusive after "+cause.Error(), newResumedWatcher().recordOutcome(cause), false)
+		watcher := newUncheckedWatcher()
+		for range 2 {
+			require.Equal(t, "isConclusive after "+cause.Error(), watcher.recordOutcome(cause), false)
+		}
 	}
 }
 
-func TestFailedFirstCheckIsConclusiveWithoutAValidStoredResult(t *testing.T) {
-	for name, editWatcher := range map[string]func(*settingsWatcher){
-		"no stored result":     func(w *settingsWatcher) { w.state.StartedAt = "" },
-		"an unverified result": func(w *settingsWatcher) { w.state.IsUnverified = true },
-		"a new exception":      func(w *settingsWatcher) { w.current.SynchronousCommit = "local" },
-		"an old backend":       func(w *settingsWatcher) { w.exceptions = []wire.AsyncException{{Name: "role:loader"}} },
-		"a refused login":      func(w *settingsWatcher) { w.recordOutcome(&pgconn.PgError{Code: "28000"}) },
-		"a shutdown":           func(w *settingsWatcher) { w.recordOutcome(&pgconn.PgError{Code: pgserver.StateCannotConnectNow}) },
-		"a later keepalive": func(w *settingsWatcher) {
-			w.recordOutcome(io.EOF)
-			w.reports.keepalive.Store(&keepaliveReceipt{receivedAt: w.failedAt.Add(time.Second)})
-		},
-	} {
-		watcher := newResumedWatcher()
-		editWatcher(watcher)
-		require.Equal(t, "isConclusive with "+name, watcher.recordOutcome(io.EOF), true)
-	}
-}
+func TestFailedCheckOfARunningServerIsConclusive(t *testing.T) {
+	require.Equal(t, "isConclusive after a refused login", newUncheckedWatcher().recordOutcome(&pgconn.PgError{Code: "28000"}), true)
 
-// newPrecheckedWatcher returns the watcher of a timeline's first session, whose log has the WAL that the precheck has seen.
-func newPrecheckedWatcher() *settingsWatcher {
-	watcher := newResumedWatcher()
-	watcher.state.StartedAt, watcher.precheck = "", precheck{isConfirmed: true, uncheckedEnd: 100}
-	watcher.reports.savedLSN.Store(100)
-	return watcher
-}
+	watcher, shutdown := newUncheckedWatcher(), &pgconn.PgError{Code: pgserver.StateCannotConnectNow}
+	watcher.recordOutcome(shutdown)
+	require.Equal(t, "isConclusive during a shutdown", watcher.recordOutcome(shutdown), true)
 
-// A host that crashes sends no reset.
-func TestHostCrashDuringTheFirstCheckKeepsTheStoredResult(t *testing.T) {
-	for _, cause := range []error{context.DeadlineExceeded, io.EOF, pgconn.ErrConnClosed} {
-		require.Equal(t, "isConclusive after "+cause.Error(), newPrecheckedWatcher().recordOutcome(cause), false)
-	}
-}
-
-func TestTimeoutOfTheFirstCheckIsConclusiveUnlessThePrecheckCoversIt(t *testing.T) {
-	for name, editWatcher := range map[string]func(*settingsWatcher){
-		"unsaved WAL":     func(w *settingsWatcher) { w.reports.savedLSN.Store(99) },
-		"a later reload":  func(w *settingsWatcher) { w.unsaved[logview.UnverifiedException] = 101 },
-		"a new exception": func(w *settingsWatcher) { w.current.SynchronousCommit = "local" },
-		"a refused login": func(w *settingsWatcher) { w.recordOutcome(&pgconn.PgError{Code: "28000"}) },
-		"a recent keepalive": func(w *settingsWatcher) {
-			w.reports.keepalive.Store(&keepaliveReceipt{receivedAt: time.Now().Add(time.Hour)})
-		},
-	} {
-		watcher := newPrecheckedWatcher()
-		editWatcher(watcher)
-		require.Equal(t, "isConclusive with "+name, watcher.recordOutcome(context.DeadlineExceeded), true)
-	}
-}
-
-func TestHostCrashWithoutAPrecheckKeepsTheStoredResult(t *testing.T) {
-	var err error
-	if newResumedWatcher().recordOutcome(context.DeadlineExceeded) {
-		err = errors.New("the timeout replaces the stored result")
-	}
-	knownbug.ExpectFailure(t, "A crash during the receiver's first check can make the fence refuse", "replaces the stored result", err)
+	watcher = newUncheckedWatcher()
+	watcher.recordOutcome(io.EOF)
+	watcher.reports.keepalive.Store(&keepaliveReceipt{receivedAt: watcher.failedAt.Add(time.Second)})
+	require.Equal(t, "isConclusive after a later keepalive", watcher.recordOutcome(io.EOF), true)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/postgres/commitcheck"
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/lineage"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
@@ -73,11 +73,6 @@ type receiver struct {
 	rivalStart walformat.Position
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
 	asyncSince time.Time
-	observed   observedExceptions
-	// outageCheckTime is when awaitLog is due to check the server, or zero unless the log has failed the latest session.
-	outageCheckTime time.Time
-	// streamedHost is the server of the latest stream, or empty.
-	streamedHost string
 	// serverTimeout is the time.Duration of the latest settings.
 	serverTimeout atomic.Int64
 }
@@ -117,10 +112,9 @@ func (r *receiver) run(ctx context.Context, dsns ...string) error {
 			return nil //nolint:nilerr // The end of ctx is the normal way to stop.
 		}
 		if isInvalid || IsPermanent(err) {
-			return errors.Join(err, r.storeObserved(ctx))
+			return err
 		}
 		r.noteFailure(err, time.Since(retry.StartedAt))
-		_ = r.storeObserved(ctx) // It is repeated after the next attempt, which may not reach a server.
 		// Asking the log, not the server, finds the slot free at once and fills no server log with errors.
 		for hasOtherReceiver := pgserver.HasSQLState(err, pgserver.StateObjectInUse); hasOtherReceiver; {
 			hasOtherReceiver = r.reports.sendReport(ctx)
@@ -186,17 +180,9 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []pgserver.Host)
 func (r *receiver) runSessions(ctx context.Context, source *pgserver.Server) error {
 	defer source.Conn.Conn().Close()
 	for retry := (logview.RetryTimer{MaxDelay: maxLogRetryDelay}); ; retry.Sleep(ctx) {
-		if err := r.awaitLog(ctx, source); err != nil {
-			return logview.LogError{Err: err}
-		}
 		retry.StartedAt = time.Now()
 		err := r.runSession(ctx, source)
 		_, isOfLog := errors.AsType[logview.LogError](err)
-		if !isOfLog {
-			r.outageCheckTime = time.Time{}
-		} else if r.outageCheckTime.IsZero() || time.Since(retry.StartedAt) > stableDuration {
-			r.outageCheckTime = time.Now().Add(pgserver.AsyncSettingsInterval) // A single failure delays no stream.
-		}
 		if !isOfLog || IsPermanent(err) || source.Conn.IsClosed() || ctx.Err() != nil {
 			return err
 		}
@@ -206,9 +192,6 @@ func (r *receiver) runSessions(ctx context.Context, source *pgserver.Server) err
 
 // runSession streams from the end of the log.
 func (r *receiver) runSession(ctx context.Context, source *pgserver.Server) error {
-	if err := r.storeObserved(ctx); err != nil {
-		return logview.LogError{Err: err}
-	}
 	setupCtx, log, cancel := logview.WithProgressTimeout(ctx, r.log, logview.SetupTimeout)
 	defer cancel()
 	source.OnProgress, source.IsAccepted = log.OnRecord, false
@@ -218,27 +201,17 @@ func (r *receiver) runSession(ctx context.Context, source *pgserver.Server) erro
 	}
 	lastHost := state.Host
 	state.Host, state.User, state.AcceptedNames = pgserver.IdentifyHost(source.Host), source.Host.GetUser(), r.options.AcceptedNames
-	state.ApplicationName = r.options.ApplicationName
+	state.ApplicationName, state.Timeline, state.IsSuccessorPinned = r.options.ApplicationName, source.Flushed.Timeline, false
 	current, err := source.ReadSettings(setupCtx)
 	if err != nil {
 		return err
 	}
 	source.IsAccepted = true
-	correction := pgserver.NewServerCorrection(state)
-	correction.NoteSettings(current, r.options.ApplicationName)
-	for _, exception := range current.ListExceptions(r.options.ApplicationName) {
-		if !slices.Contains(state.ExceptionNames, exception.Name) {
-			state.ExceptionNames = append(state.ExceptionNames, exception.Name)
-			if !source.HasMovedFrom(lastHost) { // Any other server may yet be refused as a copy.
-				r.noteObserved(source, exception.Name)
-			}
-		}
+	watcher := r.newSettingsWatcher(source, start, current, state)
+	if state.StartedAt == "" || source.HasMovedFrom(lastHost) {
+		watcher.checkNewServer(setupCtx)
 	}
-	prechecked := r.runPrecheck(setupCtx, source, current, state)
-	if prechecked.isConfirmed && state.StartedAt == "" { // A fence can then see a later reload.
-		state.ReloadedAt = cmp.Or(state.ReloadedAt, prechecked.reloadedAt)
-	}
-	start.IsCompressing, start.State = r.isCompressing, state.EncodeJSON()
+	start.IsCompressing = r.isCompressing
 	if err := r.applySettings(current); err != nil {
 		return err
 	}
@@ -251,11 +224,10 @@ func (r *receiver) runSession(ctx context.Context, source *pgserver.Server) erro
 	if pgserver.HasSQLState(err, pgserver.StateNotInPrerequisite) {
 		r.invalidatedAt = address
 	} else if err == nil {
-		r.streamedHost = state.Host
 		r.options.Logger.Info("streaming WAL", "server", address, "lsn", start.Next.LSN, "timeline", start.Next.Timeline, "offset", start.Offset)
 		r.reports.serverLSN.Store(uint64(source.Flushed.LSN))
 		r.reports.savedLSN.Store(uint64(start.Next.LSN))
-		err = r.streamWhileSynchronous(ctx, source, start, current, state, correction, prechecked)
+		err = r.streamWhileSynchronous(ctx, source, start, watcher)
 	}
 	if pgserver.HasSQLState(err, pgserver.StateUndefinedFile) && start.HasPrefix {
 		return lineage.NewGapError(start.Next, err)
@@ -264,27 +236,18 @@ func (r *receiver) runSession(ctx context.Context, source *pgserver.Server) erro
 }
 
 // streamWhileSynchronous streams WAL until the session ends or watchSettings fails.
-func (r *receiver) streamWhileSynchronous(ctx context.Context, source *pgserver.Server, start logview.Cursor, current pgserver.Settings, state logview.SourceState, correction pgserver.ServerCorrection, prechecked precheck) error {
+func (r *receiver) streamWhileSynchronous(
+	ctx context.Context, source *pgserver.Server, start logview.Cursor, watcher *settingsWatcher,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	states := make(chan checkResult, 1)
-	watcher := &settingsWatcher{
-		receiver: r, host: source.Host, address: dsn.GetAddress(source.Conn), walsenderPID: source.Conn.PID(), timeline: start.Next.Timeline,
-		current: current, backends: pgserver.NewAsyncBackends(state), state: state, states: states,
-		format: source.Format, correction: correction, unsaved: pgserver.NewUnsavedCommits(state), wasLogEmpty: !start.HasPrefix,
-		coveredConnectTime: start.LastTime.UnixMicro(), precheck: prechecked,
-	}
-	watcher.unsaved.NoteExceptions(prechecked.exceptions) // The stream may end before the watcher has read them.
 	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {
 		defer cancel()
-		return r.streamWAL(ctx, source, start, states)
+		return r.streamWAL(ctx, source, start, watcher.shared)
 	})
-	err := group.Wait()
-	r.observed = observedExceptions{} // The watcher knows which of them remain.
-	r.noteObserved(source, slices.Sorted(maps.Keys(watcher.unsaved))...)
-	return err
+	return group.Wait()
 }
 
 // quoteSlot allows a name that starts with a digit or is a keyword.
@@ -303,9 +266,6 @@ func (r *receiver) findStart(ctx context.Context, log logview.ReceiverLog, sourc
 	if errors.Is(err, lineage.ErrUnproven) && a.IsSuffix {
 		a, err = logview.OpenViewOf(ctx, log, logview.Source{})
 		start, state, err = r.findStartIn(ctx, a, err, source)
-	}
-	if !start.HasPrefix {
-		start.LastTime = primary.NodeTime
 	}
 	if limit := walformat.LSN(primary.MaxRecordBytes); err == nil && limit > 0 {
 		if start.PageBytes, start.MaxWALBytes = source.PageBytes, limit-logview.HeaderBytes; limit < logview.HeaderBytes+source.PageBytes {
@@ -345,7 +305,9 @@ func (r *receiver) findStartIn(ctx context.Context, a *logview.View, err error, 
 			return resumed, state, err
 		}
 		if resumed.StoredState, resumed.SectionState = cmp.Or(a.TailState, sectionState), sectionState; source.Flushed.Timeline > a.Last.Timeline {
-			state = logview.SourceState{AsyncDefaults: state.ListAsyncDefaults()}
+			// After a point-in-time recovery, the server lacks the later changes.
+			changes := slices.DeleteFunc(state.Changes, func(change walformat.CatalogChange) bool { return change.LSN >= resumed.Next.LSN })
+			state = logview.SourceState{Defaults: state.Defaults, Changes: changes}
 		}
 	}
 	isSlotInvalidated := r.invalidatedAt == dsn.GetAddress(source.Conn)
@@ -362,12 +324,12 @@ func (r *receiver) findStartIn(ctx context.Context, a *logview.View, err error, 
 
 // checkRefusedSource checks the settings of the server at the last source's address, and adds the result to refusal.
 func (r *receiver) checkRefusedSource(ctx context.Context, a *logview.View, source *pgserver.Server, state logview.SourceState, refusal error) error {
-	var probe pgserver.PrimaryProbe
-	probe.CheckServer(ctx, a, source, r.options.ApplicationName, state.User)
+	probe := commitcheck.ProbeServer(ctx, a, state, source, r.options.ApplicationName)
 	if err := probe.StoreResult(ctx, r.log, a, &state); err != nil {
 		return logview.LogError{Err: err}
 	}
-	if len((&wire.ReceiverStatus{Exceptions: probe.Exceptions, AcceptedNames: r.options.AcceptedNames}).ListUnaccepted()) > 0 {
+	ignoredNames := append(slices.Clone(r.options.AcceptedNames), logview.UnverifiedException) // It is no setting, and the log has stored it.
+	if len((&wire.ReceiverStatus{Exceptions: probe.Exceptions, AcceptedNames: ignoredNames}).ListUnaccepted()) > 0 {
 		return fmt.Errorf("%w; %w", refusal, errFenceBypassed)
 	} else if probe.Err != nil {
 		return fmt.Errorf("%w; %w", refusal, errUnchecked)

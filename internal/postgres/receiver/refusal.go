@@ -3,23 +3,21 @@ package receiver
 import (
 	"errors"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/lineage"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
-// listRefusingHosts returns the hosts that may be running as a primary, and refuse the login or lack the WAL that continues the log.
+// listRefusingHosts returns the hosts that may be running as a primary, and answer without allowing a check, or lack the WAL that
+// continues the log.
 // It returns those that are shutting down separately.
 func listRefusingHosts(e pgserver.HostErrors, hosts []pgserver.Host) (refusing, stopping []string) {
 	for index, err := range e {
-		_, isAnswer := errors.AsType[*pgconn.PgError](err)
-		if isAnswer && !pgserver.HasSQLState(err, pgserver.ClassShutdown) && !errors.Is(err, dsn.ErrStandbyServer) || errors.Is(err, lineage.ErrUnproven) {
-			refusing = append(refusing, pgserver.IdentifyHost(hosts[index]))
-		} else if pgserver.IsShuttingDown(err) {
+		if pgserver.IsShuttingDown(err) {
 			stopping = append(stopping, pgserver.IdentifyHost(hosts[index]))
+		} else if pgserver.MayBePrimary(err) && !isChecked(err) || errors.Is(err, lineage.ErrUnproven) {
+			refusing = append(refusing, pgserver.IdentifyHost(hosts[index]))
 		}
 	}
 	return refusing, stopping
@@ -28,11 +26,15 @@ func listRefusingHosts(e pgserver.HostErrors, hosts []pgserver.Host) (refusing, 
 // listCheckedHosts returns the hosts that accepted the login, and are standbys or may not continue the log.
 func listCheckedHosts(e pgserver.HostErrors, hosts []pgserver.Host) (checked []string) {
 	for index, err := range e {
-		if errors.Is(err, dsn.ErrStandbyServer) || isServerRefused(err) && !errors.Is(err, errUnchecked) {
+		if isChecked(err) {
 			checked = append(checked, pgserver.IdentifyHost(hosts[index]))
 		}
 	}
 	return checked
+}
+
+func isChecked(err error) bool {
+	return errors.Is(err, dsn.ErrStandbyServer) || isServerRefused(err) && !errors.Is(err, errUnchecked)
 }
 
 func isServerRefused(err error) bool {

@@ -18,12 +18,10 @@ import (
 type reporter struct {
 	sink    logview.ReportSink
 	changes chan struct{}
-	// checkRequests is notified when the log's primary replies with a new checkID or standbyConnectTime.
+	// checkRequests is notified when the log's primary replies with a new checkID, and when the catalog has changed.
 	checkRequests chan struct{}
 	checkID       atomic.Uint64
-	// standbyConnectTime is the StandbyConnectTime of the latest reply, in Unix microseconds.
-	standbyConnectTime atomic.Int64
-	keepalive          atomic.Pointer[keepaliveReceipt]
+	keepalive     atomic.Pointer[keepaliveReceipt]
 	// serverLSN is the end of the server's WAL, and savedLSN that of the log's.
 	serverLSN, savedLSN atomic.Uint64
 
@@ -90,9 +88,7 @@ func (r *reporter) sendReport(ctx context.Context) (hasOtherReceiver bool) {
 	if err != nil {
 		return false
 	}
-	connectTime := max(0, other.StandbyConnectTime.UnixMicro())
-	hasNewConnection := r.standbyConnectTime.Swap(connectTime) != connectTime
-	if r.checkID.Swap(other.CheckID) != other.CheckID || hasNewConnection {
+	if r.checkID.Swap(other.CheckID) != other.CheckID {
 		wait.Notify(r.checkRequests)
 	}
 	return other.State == wire.ReceiverStreaming

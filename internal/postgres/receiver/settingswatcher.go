@@ -1,18 +1,18 @@
 package receiver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/epochlog/epochlog/internal/backoff"
+	"github.com/epochlog/epochlog/internal/postgres/commitcheck"
+	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
@@ -20,21 +20,8 @@ import (
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-// checkReload makes the server unverified after a reload, and at a new timeline's first check, until the log has the WAL that it has flushed.
-// If isAsync, serverException covers that WAL.
-func (w *settingsWatcher) checkReload(ctx context.Context, source *pgserver.Server, isAsync bool) error {
-	reloadedAt, end, err := source.ReadReload(ctx)
-	if err != nil || w.state.HasSeenReload(reloadedAt) {
-		return err
-	}
-	isFirstAttach := w.wasLogEmpty && cmp.Or(w.state.ReloadedAt, reloadedAt) == reloadedAt // Commits wait for the log only from then on.
-	w.state.ReloadedAt = reloadedAt
-	if previous, isPending := w.unsaved[logview.UnverifiedException]; !isAsync && !isFirstAttach && (!isPending || previous != 0) {
-		w.unsaved[logview.UnverifiedException] = max(previous, end)
-		pgserver.AwaitSavedLSN(ctx, end, w.reports.getSavedLSN)
-	}
-	return nil
-}
+// changeBackoff spaces the checks while a change of the catalog is not yet visible.
+var changeBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: pgserver.AsyncSettingsInterval}
 
 // applySettings logs each change in whether the server's own settings make commits wait for the log, and fails
 // once they have not for AsyncTimeout. No other exception ends the receiver, since all other commits would then wait.
@@ -71,47 +58,65 @@ type settingsWatcher struct {
 	timeline     walformat.Timeline
 	format       walformat.Format
 	wasLogEmpty  bool
-	// current and exceptions are the latest that could be read. exceptions excludes that of current.
-	current    pgserver.Settings
-	exceptions []wire.AsyncException
+	// current, exceptions and unpinnedReason are the latest that could be read. exceptions excludes that of current.
+	current        pgserver.Settings
+	exceptions     []wire.AsyncException
+	unpinnedReason string
 	// isVerified is false until a check has succeeded, and once the checks fail although the server still streams.
 	isVerified bool
-	// isStoredResultStale is true once this session has a reason to replace the result of the previous one.
-	isStoredResultStale bool
-	precheck            precheck
 	// lastError is the previous check's, which is not logged again. failedAt is the time of the first in a row.
 	lastError error
 	failedAt  time.Time
-	backends  pgserver.AsyncBackends
-	// correction and unsaved keep a corrected exception for as long as it can lose a commit.
-	correction pgserver.ServerCorrection
-	unsaved    pgserver.UnsavedCommits
+	// workers, correction and unsaved keep a corrected exception for as long as it can lose a commit.
+	workers    commitcheck.SubscriptionWorkers
+	correction commitcheck.ServerCorrection
+	unsaved    commitcheck.UnsavedCommits
 	// serverEnd is the end of the server's WAL after the last check that succeeded.
 	serverEnd walformat.LSN
-	// state is the result in the form that the log stores, for which it is sent to states.
-	state  logview.SourceState
-	states chan<- checkResult
-	// coveredConnectTime is the latest standbyConnectTime that the log's last WAL or a repeated state follows.
-	coveredConnectTime int64
+	// state is the result in the form that the log stores. Its Changes are what remains of those up to lastChangeLSN.
+	state         logview.SourceState
+	lastChangeLSN walformat.LSN
+	shared        *sharedState
 }
 
-// checkResult is the state after a check. If mustRepeat, the log stores it even if it is unchanged; see findLastCheckTime.
-type checkResult struct {
-	state      logview.SourceState
-	mustRepeat bool
+// newSettingsWatcher continues from state, which stays in force until a check replaces it.
+func (r *receiver) newSettingsWatcher(
+	source *pgserver.Server, start logview.Cursor, current pgserver.Settings, state logview.SourceState,
+) *settingsWatcher {
+	for _, exception := range current.ListExceptions(r.options.ApplicationName) {
+		state.AddExceptionName(exception.Name)
+	}
+	w := &settingsWatcher{
+		receiver: r, host: source.Host, address: dsn.GetAddress(source.Conn), walsenderPID: source.Conn.PID(),
+		timeline: start.Next.Timeline, format: source.Format, wasLogEmpty: !start.HasPrefix, current: current,
+		workers: commitcheck.NewSubscriptionWorkers(state), correction: commitcheck.NewServerCorrection(state),
+		unsaved: commitcheck.NewUnsavedCommits(state), state: state, shared: newSharedState(state, r.reports.checkRequests),
+	}
+	w.state.Changes = nil
+	w.host.ApplicationName, w.host.ExpectedAddress, w.host.BuildFrontend = pgserver.CheckNamePrefix+r.options.ApplicationName, w.address, nil
+	w.host.OnNotice = w.correction.HandleNotice
+	return w
 }
 
-// watchSettings checks the server periodically and at the log's request, until applySettings fails, the slot
-// is invalidated or ctx ends. It reports the session as streaming with the first result, so that `status` never lacks one.
+// checkNewServer precedes the stream of a server that the log's state does not describe, so that the log has a result before the first
+// COMMIT returns.
+func (w *settingsWatcher) checkNewServer(ctx context.Context) {
+	w.state.IsPinned = false
+	_ = w.readServer(ctx, false) // watchSettings repeats it, and reports a failure.
+	w.storeFindings()
+}
+
+// watchSettings checks the server periodically, after each change of its catalog and at the log's request, until applySettings fails,
+// the slot is invalidated or ctx ends. It reports the session as streaming with the first result, so that `status` never lacks one.
 func (w *settingsWatcher) watchSettings(ctx context.Context) error {
-	interval := w.getCheckInterval()
-	for isFirst := true; ; isFirst = false {
+	var changeDelay time.Duration
+	for {
 		select {
-		case <-w.reports.checkRequests: // This check answers it. An immediate repetition would make a crash conclusive.
+		case <-w.reports.checkRequests: // This check answers it.
 		default:
 		}
-		checkID, connectTime := w.reports.checkID.Load(), w.reports.standbyConnectTime.Load()
-		err := w.readServer(ctx, !isFirst)
+		checkID := w.reports.checkID.Load()
+		err := w.readServer(ctx, true)
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // The session has ended.
@@ -119,12 +124,18 @@ func (w *settingsWatcher) watchSettings(ctx context.Context) error {
 			w.invalidatedAt = w.address
 			return err
 		}
-		delay, mustRepeat := interval, err == nil && connectTime > w.coveredConnectTime
-		if mustRepeat {
-			w.coveredConnectTime = connectTime
+		delay := w.getCheckInterval()
+		if !w.recordOutcome(err) {
+			w.storeFindings()
+			delay = min(delay, pgserver.AsyncSettingsInterval)
+		} else if !w.publishResult(ctx, checkID) {
+			delay = min(delay, pgserver.AsyncSettingsInterval)
 		}
-		if isConclusive := w.recordOutcome(err); !isConclusive || !w.publishResult(ctx, checkID, mustRepeat) {
-			delay = min(interval, pgserver.AsyncSettingsInterval)
+		if err == nil && len(w.state.Changes) > 0 {
+			changeDelay = changeBackoff.GetNextDelay(changeDelay)
+			delay = min(delay, changeDelay)
+		} else {
+			changeDelay = 0
 		}
 		if err := w.applySettings(w.current); err != nil {
 			return err
@@ -136,10 +147,11 @@ func (w *settingsWatcher) watchSettings(ctx context.Context) error {
 }
 
 // recordOutcome takes the error of a check, and reports whether that check replaces the previous result. A fence usually
-// follows the server's loss and needs the result from before it, so only a repeated failure of a live server does.
+// follows the server's loss and needs the result from before it, so a failure does only if the server has outlived it.
 func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
 	isRepeated := w.lastError != nil
-	if w.lastError = err; err == nil {
+	w.lastError = err
+	if err == nil {
 		w.isVerified = true
 		return true
 	}
@@ -149,144 +161,160 @@ func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
 	}
 	_, isAnswer := errors.AsType[*pgconn.PgError](err)
 	keepalive := w.reports.keepalive.Load()
-	if isRepeated && (isAnswer || keepalive != nil && keepalive.receivedAt.Sub(w.failedAt) > pgserver.KeepaliveTransitTime) {
-		w.isVerified, w.isStoredResultStale = false, true
-	}
-	w.compareStoredResult(slices.Concat(w.current.ListExceptions(w.options.ApplicationName), w.exceptions))
-	if w.precheck.isConfirmed && w.reports.getSavedLSN() >= max(w.precheck.uncheckedEnd, w.unsaved[logview.UnverifiedException]) {
-		w.isStoredResultStale = w.isStoredResultStale || !mayBeLost(err, keepalive)
-	} else if w.state.StartedAt == "" || w.state.IsUnverified || !mayBeCrash(err) {
-		w.isStoredResultStale = true
-	}
-	return !w.isVerified && w.isStoredResultStale
+	hasLaterKeepalive := keepalive != nil && keepalive.receivedAt.Sub(w.failedAt) > pgserver.KeepaliveTransitTime
+	isAlive := hasLaterKeepalive || isAnswer && pgserver.MayBePrimary(err)
+	isConclusive = isRepeated && isAlive || !w.isVerified && pgserver.IsLoginRefused(err)
+	w.isVerified = w.isVerified && !isConclusive
+	return isConclusive
 }
 
-// compareStoredResult notes exceptions that a check has read, and sets isStoredResultStale if that result lacks one.
-func (w *settingsWatcher) compareStoredResult(exceptions []wire.AsyncException) {
-	w.unsaved.NoteExceptions(exceptions)
-	for _, exception := range exceptions {
-		if !slices.Contains(w.state.ExceptionNames, exception.Name) {
-			w.isStoredResultStale = true
+// storeFindings stores the exceptions that have been read, and removes none.
+func (w *settingsWatcher) storeFindings() {
+	for _, name := range slices.Sorted(maps.Keys(w.unsaved)) {
+		switch {
+		case name == logview.UnverifiedException:
+			w.state.IsUnverified = true
+		case len(w.state.ExceptionNames) <= wire.MaxAsyncExceptions:
+			w.state.AddExceptionName(name)
+		default:
+			w.state.AddExceptionName("") // As for wire.BoundExceptions, it stands for the rest.
 		}
 	}
-}
-
-// mayBeCrash reports whether err is what a crash of the server causes. It excludes a timeout, after which the server may still commit.
-func mayBeCrash(err error) bool {
-	causes := []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE}
-	return !pgserver.MayBePrimary(err) && (pgserver.HasSQLState(err, pgserver.ClassShutdown) || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }))
-}
-
-// mayBeLost is mayBeCrash, but includes a timeout without a recent keepalive, and a connection that closed during a query.
-func mayBeLost(err error, keepalive *keepaliveReceipt) bool {
-	isSilent := keepalive == nil || time.Since(keepalive.receivedAt) > pgserver.SettingsTimeout/2
-	return mayBeCrash(err) || errors.Is(err, pgconn.ErrConnClosed) || !pgserver.MayBePrimary(err) && isSilent
+	w.shared.storeCheck(w.state, w.lastChangeLSN)
 }
 
 // publishResult reports whether the result needs no early check. A refused login needs none, since each fills the server's log.
-func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64, mustRepeat bool) (isSettled bool) {
-	exceptions, unverifiedReason := slices.Concat(w.current.ListExceptions(w.options.ApplicationName), w.exceptions), ""
+func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (isSettled bool) {
+	exceptions := slices.Concat(w.current.ListExceptions(w.options.ApplicationName), w.exceptions)
 	if !w.isVerified {
-		exceptions = append(exceptions, wire.AsyncException{Name: logview.UnverifiedException, Reason: pgserver.DescribeProblem(fmt.Errorf("the receiver cannot check that commits wait for the log; "+
-			"it needs a free walsender, and pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))})
+		reason := pgserver.DescribeProblem(fmt.Errorf("the receiver cannot check that commits wait for the log; "+
+			"it needs a free walsender, and pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))
+		exceptions = slices.Insert(exceptions, 0, wire.AsyncException{Name: logview.UnverifiedException, Reason: reason})
 	}
-	if w.correction.MayHaveAsyncStatements && !logview.HasException(exceptions, logview.CommitLevelMarker) {
-		exceptions = append(exceptions, wire.AsyncException{Name: logview.CommitLevelMarker})
-	}
+	w.storeFindings() // This ends a hold, for which the waits below would otherwise time out.
+	commitcheck.AwaitSavedLSN(ctx, w.unsaved[logview.UnverifiedException], w.reports.getSavedLSN)
 	serverEnd := max(w.serverEnd, walformat.LSN(w.reports.serverLSN.Load()))
 	exceptions = append(exceptions, w.unsaved.ListExceptions(ctx, exceptions, serverEnd, w.reports.getSavedLSN)...)
-	if index := slices.IndexFunc(exceptions, func(exception wire.AsyncException) bool { return exception.Name == logview.UnverifiedException }); index >= 0 {
+	isUnverified := func(exception wire.AsyncException) bool { return exception.Name == logview.UnverifiedException }
+	var unverifiedReason string
+	if index := slices.IndexFunc(exceptions, isUnverified); index >= 0 {
 		unverifiedReason = exceptions[index].Reason
-		exceptions = slices.Delete(exceptions, index, index+1)
 	}
-	exceptions = wire.BoundExceptions(exceptions)
+	exceptions = wire.BoundExceptions(slices.DeleteFunc(exceptions, isUnverified))
 	w.state.ExceptionNames, w.state.IsUnverified = nil, unverifiedReason != ""
 	for _, exception := range exceptions {
-		w.state.ExceptionNames = append(w.state.ExceptionNames, exception.Name)
+		w.state.AddExceptionName(exception.Name)
 	}
-	exceptions = slices.DeleteFunc(exceptions, func(exception wire.AsyncException) bool { return exception.Name == logview.CommitLevelMarker })
-	select {
-	case w.states <- checkResult{w.state, mustRepeat}:
-	case <-ctx.Done():
-	}
+	w.shared.storeCheck(w.state, w.lastChangeLSN)
 	w.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", w.address, uint32(w.timeline)
-		status.Exceptions, status.UnverifiedReason, status.CheckID = exceptions, unverifiedReason, checkID
+		status.Exceptions, status.CheckID = exceptions, checkID
+		status.UnverifiedReason, status.UnpinnedReason = unverifiedReason, w.unpinnedReason
 		status.RefusingHosts, status.StoppingHosts, status.CheckedHosts = nil, nil, nil
 		isSettled = len(status.ListUnaccepted()) == 0 && (w.lastError == nil && unverifiedReason == "" || pgserver.IsLoginRefused(w.lastError))
 	})
 	return isSettled
 }
 
-// readServer updates what it can read.
-func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool) error {
+// readServer notes each exception that it can read, and updates state only if it has read all.
+func (w *settingsWatcher) readServer(ctx context.Context, isStreaming bool) error {
 	ctx, cancel := context.WithTimeout(ctx, pgserver.SettingsTimeout)
 	defer cancel()
-	config := w.host
-	config.ApplicationName, config.ExpectedAddress, config.BuildFrontend = pgserver.CheckNamePrefix+w.options.ApplicationName, w.address, nil
-	if mustReadSettings {
-		current, err := pgserver.FetchSettings(ctx, config)
-		if err != nil {
-			return err
-		}
-		w.current = current
+	current, err := pgserver.FetchSettings(ctx, w.host)
+	if err != nil {
+		return err
 	}
-	isAsync := w.correction.NoteSettings(w.current, w.options.ApplicationName)
-	w.unsaved.NoteExceptions(w.current.ListExceptions(w.options.ApplicationName))
-	config.OnNotice = w.correction.HandleNotice
-	source, err := pgserver.ConnectSQL(ctx, config)
+	w.current = current
+	isAsync := w.correction.NoteSettings(current, w.options.ApplicationName)
+	w.unsaved.NoteExceptions(current.ListExceptions(w.options.ApplicationName))
+	source, err := pgserver.ConnectSQL(ctx, w.host)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = source.Conn.Close(ctx) }()
-	exceptions, err := source.ListExceptions(ctx, w.current, w.options.ApplicationName, func(connection pgserver.StandbyConnection) bool {
-		return walformat.ParseInteger(connection.ProcessID) == int64(w.walsenderPID)
-	})
-	if w.compareStoredResult(exceptions); err != nil {
-		return err
-	}
-	unixSeconds, err := source.ReadUnixSeconds(ctx)
+	next := w.state
+	exceptions, lastChangeLSN, err := w.readDefaults(ctx, source, &next)
 	if err != nil {
 		return err
 	}
-	if w.state.AsyncDefaults = pgserver.ApplyCheck(w.state.ListAsyncDefaults(), exceptions, unixSeconds); w.state.StartedAt == "" { // It is the first check of this timeline.
-		inherited, err := pgserver.FindBackends(ctx, w.state.AsyncDefaults, source)
+	postmaster, err := commitcheck.ReadPostmaster(ctx, source)
+	if err != nil {
+		return err
+	}
+	var standbys, unapplied []wire.AsyncException
+	if postmaster.HasPrivilege {
+		standbys, err = commitcheck.ListStandbyExceptions(ctx, source, current.StandbyNames, w.options.ApplicationName, w.walsenderPID)
 		if err != nil {
 			return err
 		}
-		maps.Copy(w.backends, inherited)
 	}
-	remaining, err := w.backends.UpdateBackends(ctx, source, exceptions)
-	if err != nil {
-		return err
-	}
-	if err := w.checkReload(ctx, source, isAsync); err != nil {
-		return err
-	}
-	var unapplied []wire.AsyncException
-	if !isAsync && !slices.ContainsFunc(exceptions, logview.IsStandbyException) { // Such standbys would acknowledge the test COMMIT.
+	w.unsaved.NoteExceptions(slices.Concat(postmaster.Exceptions, standbys))
+	if isStreaming && !isAsync && len(standbys) == 0 { // Such standbys would acknowledge the test COMMIT.
 		if unapplied, err = w.correction.ListExceptions(ctx, source); err != nil {
 			return err
 		}
 	}
-	if w.serverEnd, err = source.ReadInsertedEnd(ctx, w.format); err != nil {
+	if w.serverEnd, err = commitcheck.ReadInsertedEnd(ctx, source, w.format); err != nil {
 		return err
 	}
-	w.exceptions = slices.Concat(unapplied, exceptions, remaining)
 	if !w.isVerified { // Only a restart changes them.
-		targets, err := source.ListTargets(ctx)
-		if err != nil {
+		if next.Targets, err = source.ListTargets(ctx); err != nil {
 			return err
 		}
-		startedAt, err := source.ReadStartTime(ctx)
-		if err != nil {
+		if next.StartedAt, err = source.ReadStartTime(ctx); err != nil {
 			return err
 		}
-		w.state.Targets, w.state.StartedAt = targets, startedAt
 	}
+	if !isAsync { // Otherwise ServerException covers that WAL.
+		w.noteUncheckedWAL(postmaster)
+	}
+	next.ReloadedAt, next.IsPinned = postmaster.ReloadedAt, postmaster.IsPinned()
+	w.state, w.lastChangeLSN, w.unpinnedReason = next, lastChangeLSN, postmaster.UnpinnedReason
+	w.exceptions = slices.Concat(unapplied, exceptions, standbys, postmaster.Exceptions)
 	isInvalidated, err := source.IsSlotInvalidated(ctx, w.options.Slot)
 	if isInvalidated {
 		return pgserver.ErrSlotInvalidated
 	}
 	return err
+}
+
+// readDefaults updates the Defaults and Changes of next, and returns the exceptions of defaults and subscriptions.
+// The changes that it has considered end at lastChangeLSN.
+func (w *settingsWatcher) readDefaults(ctx context.Context, source *pgserver.Server, next *logview.SourceState) (
+	_ []wire.AsyncException, lastChangeLSN walformat.LSN, _ error,
+) {
+	catalog, err := commitcheck.ReadCatalog(ctx, source)
+	if err != nil {
+		return nil, 0, err
+	}
+	w.unsaved.NoteExceptions(catalog.Exceptions)
+	changes, lastChangeLSN := w.shared.listChanges(), w.lastChangeLSN
+	if len(changes) > 0 {
+		lastChangeLSN = changes[len(changes)-1].LSN
+	}
+	included, pending := catalog.SplitChanges(changes)
+	if commitcheck.HasUnseenState(included) {
+		w.unsaved[logview.UnverifiedException] = 0 // A connection that has ended may have committed.
+	}
+	if next.StartedAt == "" { // It is the first check of this timeline.
+		next.Defaults = catalog.InheritDefaults(next.Defaults)
+	}
+	next.Defaults, next.Changes = catalog.UpdateDefaults(next.Defaults, included), pending
+	stale, err := commitcheck.ListStaleBackends(ctx, source, next.Defaults)
+	if err != nil {
+		return nil, 0, err
+	}
+	workers, err := w.workers.ListExceptions(ctx, source, catalog.Exceptions)
+	w.unsaved.NoteExceptions(slices.Concat(stale, workers))
+	return slices.Concat(catalog.Exceptions, stale, workers), lastChangeLSN, err
+}
+
+// noteUncheckedWAL makes the server unverified until the log has the WAL that it may have written with other settings.
+func (w *settingsWatcher) noteUncheckedWAL(postmaster commitcheck.Postmaster) {
+	// Commits wait for the log only from the first attach on, and a promotion does not restart a pinned server.
+	isFirstCheck := w.state.StartedAt == "" && (w.wasLogEmpty || postmaster.IsPinned())
+	end, isPending := w.unsaved[logview.UnverifiedException]
+	if !isFirstCheck && !postmaster.IsUnchangedSince(w.state) && (!isPending || end != 0) {
+		w.unsaved[logview.UnverifiedException] = max(end, postmaster.FlushedLSN)
+	}
 }

@@ -56,6 +56,10 @@ type stream struct {
 	pipeline logview.Pipeline
 	buffer   []byte
 	reports  *reporter
+	shared   *sharedState
+	// scanner finds the changes of the catalog. Those before minChangeLSN precede the database's first check.
+	scanner      walformat.ChangeScanner
+	minChangeLSN walformat.LSN
 	// isAwaitingMessage is true once the read deadline of the next message is set.
 	isAwaitingMessage bool
 	// input counts what the server has sent, and deadlineByteCount is that count when the deadline was set.
@@ -73,14 +77,14 @@ type stream struct {
 	logFailure atomic.Pointer[logview.LogError]
 
 	mutex sync.Mutex
-	// saved is the LSN to report, or 0, which PostgreSQL takes as none.
-	saved  walformat.LSN
-	report []byte
+	// saved is the end of the saved WAL, and confirmed the LSN to report, or 0, which PostgreSQL takes as none.
+	saved, confirmed walformat.LSN
+	report           []byte
 }
 
 // streamWAL returns nil when the server has sent all WAL up to the cursor's limit, or stops. After a
 // logError, source.conn is open again if the server has confirmed the end of the stream.
-func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start logview.Cursor, states <-chan checkResult) error {
+func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start logview.Cursor, shared *sharedState) error {
 	// A PgConn cannot read and write concurrently, but its socket can.
 	hijacked, err := source.Conn.Hijack()
 	if err != nil {
@@ -91,15 +95,18 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 	s := &stream{
 		Cursor: start, conn: hijacked.Conn, frontend: hijacked.Frontend, pipeline: r.log.NewPipeline(ctx, getSocket(hijacked.Conn)),
 		reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel, input: source.Host.Input,
+		shared: shared, scanner: walformat.ChangeScanner{Format: source.Format},
 	}
 	if s.HasPrefix {
 		s.reportSaved(s.Next.LSN, false)
+	} else {
+		s.minChangeLSN = source.Flushed.LSN
 	}
 	s.nextOffset.Store(uint64(s.Offset))
 	var watchers sync.WaitGroup
 	watchers.Go(func() { s.reportPeriodically(ctx, r.stallTimeout) })
 	watchers.Go(func() { s.watchLogEnd(ctx, r.log, r.stallTimeout) })
-	watchers.Go(func() { s.storeStates(ctx, states) })
+	watchers.Go(func() { s.storeStates(ctx) })
 	if err = s.pipeline.RunSource(s.receiveMessage); errors.Is(err, errFinished) {
 		err = nil
 	}
@@ -213,7 +220,14 @@ func (s *stream) appendWAL(lsn walformat.LSN, data []byte) error {
 	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
-	for data = data[:min(walformat.LSN(len(data)), s.Limit-lsn)]; len(data) > 0 && s.logFailure.Load() == nil; {
+	data = data[:min(walformat.LSN(len(data)), s.Limit-lsn)]
+	for _, change := range s.scanner.Scan(lsn, data) {
+		if change.LSN >= s.minChangeLSN {
+			s.shared.addChange(change)
+		}
+	}
+	s.State = s.shared.getEncoded()
+	for len(data) > 0 && s.logFailure.Load() == nil {
 		var records [][]byte
 		records, data = s.Advance(&s.buffer, data)
 		s.appendRecords(records...)
@@ -239,24 +253,16 @@ func (s *stream) appendRecords(records ...[]byte) {
 	}
 }
 
-// storeStates appends each state that differs from the log's or must be repeated, until ctx ends.
-func (s *stream) storeStates(ctx context.Context, states <-chan checkResult) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case result := <-states:
-			s.appendMutex.Lock()
-			if s.State = result.state.EncodeJSON(); (s.State != s.StoredState || result.mustRepeat) && s.HasPrefix && !s.isClosed {
-				records := [][]byte{s.EncodeState()}
-				if result.mustRepeat {
-					records = append(records, records[0])
-				}
-				s.StoredState, s.Offset = s.State, s.Offset+client.Offset(len(records))
-				s.appendRecords(records...)
-			}
-			s.appendMutex.Unlock()
+// storeStates appends each state that differs from the log's, until ctx ends.
+func (s *stream) storeStates(ctx context.Context) {
+	for wait.Receive(ctx, s.shared.updates) {
+		s.appendMutex.Lock()
+		s.State = s.shared.getEncoded()
+		if s.State != s.StoredState && s.HasPrefix && !s.isClosed {
+			s.StoredState, s.Offset = s.State, s.Offset+1
+			s.appendRecords(s.EncodeState())
 		}
+		s.appendMutex.Unlock()
 	}
 }
 
@@ -306,7 +312,7 @@ func (s *stream) watchLogEnd(ctx context.Context, log logview.LogReader, stallTi
 
 // reportSaved raises the saved LSN to at least lsn, and sends it as the written
 // and flushed position, so that no synchronous_commit level is told of WAL that
-// is not saved. The applied position is none. It returns the saved LSN.
+// is not saved. The applied position is none. A second change of the catalog may hold the report back. It returns the saved LSN.
 func (s *stream) reportSaved(lsn walformat.LSN, requestReply bool) walformat.LSN {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -318,7 +324,8 @@ func (s *stream) reportSaved(lsn walformat.LSN, requestReply bool) walformat.LSN
 		s.reports.savedLSN.Store(uint64(lsn))
 	}
 	now := time.Now()
-	s.sendMessage(now, pgserver.NewStatusUpdate(s.saved, now, requestReply))
+	s.confirmed = max(s.confirmed, min(s.saved, s.shared.getConfirmationLimit()))
+	s.sendMessage(now, pgserver.NewStatusUpdate(s.confirmed, now, requestReply))
 	return s.saved
 }
 

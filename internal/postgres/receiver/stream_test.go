@@ -20,7 +20,7 @@ func TestStreamEndsWhenAnAppendIsPendingForTheStallTimeout(t *testing.T) {
 		go func() { _, _ = io.Copy(io.Discard, remote) }()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		s := &stream{conn: local, reports: newReporter(nil), serverTimeout: new(atomic.Int64), cancelAppends: cancel}
+		s := &stream{conn: local, reports: newReporter(nil), serverTimeout: new(atomic.Int64), cancelAppends: cancel, shared: new(sharedState)}
 		s.serverTimeout.Store(int64(pgserver.DefaultServerTimeout))
 		s.pendingCount.Store(1)
 		startTime := time.Now()

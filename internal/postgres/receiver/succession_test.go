@@ -17,7 +17,7 @@ func TestFenceWithoutAReplicaAdmitsAPromotionBeforeTheNextTerm(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.NewStableTopology())
 	logClient := cluster.NewClient()
 	logtest.WriteWAL(cluster, logClient, &logview.Cursor{Database: logtest.Database, Next: walformat.Position{Timeline: 1, LSN: 1 << 20}}, make([]byte, 1000))
-	_, err := fence.Fence(t.Context(), logClient, fence.Options{})
+	_, err := fence.Fence(t.Context(), logClient, fence.Options{AcceptedNames: []string{logview.UnverifiedException}})
 	cluster.Must(err)
 	promotedAt := time.Now()
 

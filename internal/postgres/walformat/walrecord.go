@@ -142,9 +142,13 @@ func (f Format) ParseRecord(begin LSN, wal []byte, lsn LSN) (RecordHeader, bool)
 	}
 	parsed := RecordHeader{
 		LSN: lsn, Length: LSN(binary.NativeEndian.Uint32(header)), Previous: LSN(binary.NativeEndian.Uint64(header[recordPreviousIndex:])),
-		RecordType: recordType(header[recordManagerIndex])<<8 | recordType(header[recordInfoIndex]&0xF0),
+		RecordType: parseRecordType(header),
 	}
 	return parsed, parsed.Length >= RecordHeaderBytes
+}
+
+func parseRecordType(header []byte) recordType {
+	return recordType(header[recordManagerIndex])<<8 | recordType(header[recordInfoIndex]&0xF0)
 }
 
 // ParseMainData returns what wal, which starts at begin, has of the data of a record that refers to no block.
@@ -152,7 +156,12 @@ func (f Format) ParseMainData(begin LSN, wal []byte, record RecordHeader) []byte
 	if record.Length <= RecordHeaderBytes {
 		return nil
 	}
-	data := f.StripPageHeaders(record.LSN, wal[record.LSN-begin:min(LSN(len(wal)), f.SkipBytes(record.LSN, record.Length)-begin)])[RecordHeaderBytes:]
+	end := min(LSN(len(wal)), f.SkipBytes(record.LSN, record.Length)-begin)
+	return skipDataHeaders(f.StripPageHeaders(record.LSN, wal[record.LSN-begin:end])[RecordHeaderBytes:])
+}
+
+// skipDataHeaders takes what follows the header of a record that refers to no block, and returns its main data.
+func skipDataHeaders(data []byte) []byte {
 	for len(data) >= 5 {
 		switch data[0] {
 		case markerShortData:

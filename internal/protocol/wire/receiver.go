@@ -55,16 +55,6 @@ type AsyncException struct {
 	Reason string `json:"reason"`
 }
 
-// UnconfirmedServer is a server whose exceptions a receiver has read while the log could not tell it whether that is the log's source.
-type UnconfirmedServer struct {
-	Host       string           `json:"host"`
-	SystemID   uint64           `json:"system_id,string"`
-	Timeline   uint32           `json:"timeline"`
-	Exceptions []AsyncException `json:"exceptions"`
-	// StartedAt, if known, is when its postmaster started, which identifies it at any address.
-	StartedAt string `json:"started_at,omitempty"`
-}
-
 // ReceiverStatus is a receiver's report to a node, which answers with the report of another
 // receiver that is streaming, or with an empty one. It holds the answer to a spare until no other
 // is streaming, or for ReceiverReportInterval. A report counts until its connection ends.
@@ -87,12 +77,12 @@ type ReceiverStatus struct {
 	// AheadBytes is the WAL that the server has flushed and the log has not saved.
 	AheadBytes uint64 `json:"ahead_bytes,omitempty"`
 
-	// Exceptions is the result of the last check of the server. It outlasts the connection, since a fence usually follows the server's loss.
+	// Exceptions is the result of the last check of the server.
 	Exceptions []AsyncException `json:"exceptions,omitempty"`
-	// UnconfirmedServers holds exceptions that are not stored yet. They count only if their server is the log's source, since it may be a copy.
-	UnconfirmedServers []UnconfirmedServer `json:"unconfirmed_servers,omitempty"`
 	// UnverifiedReason, if set, says why the server could not be checked, although it was streaming.
 	UnverifiedReason string `json:"unverified_reason,omitempty"`
+	// UnpinnedReason, if set, says which setting of the server can change without a restart. A fence then needs an answer of the server.
+	UnpinnedReason string `json:"unpinned_reason,omitempty"`
 	// RefusingHosts holds those of ListedHosts that have answered a detached receiver, but could not be checked.
 	RefusingHosts []string `json:"refusing_hosts,omitempty"`
 	// StoppingHosts holds those that are shutting down instead, which their open connections may delay without a limit.
@@ -104,8 +94,6 @@ type ReceiverStatus struct {
 	CheckID uint64 `json:"check_id,omitempty"`
 	// KeepaliveCheckID is the CheckID that preceded the server's latest keepalive message.
 	KeepaliveCheckID uint64 `json:"keepalive_check_id,omitempty"`
-	// ReportingDuration, in the answer to a ReceiverQuery, is how long the node has received reports without an interruption.
-	ReportingDuration time.Duration `json:"reporting_duration,omitempty"`
 	// AcceptedNames lists the exceptions that the operator has accepted.
 	AcceptedNames []string `json:"accepted_names,omitempty"`
 	// IsAsyncAccepted is true if the operator started the receiver for a database whose commits do not wait.
@@ -115,10 +103,6 @@ type ReceiverStatus struct {
 	NodeTime          time.Time  `json:"node_time,omitzero"`
 	FirstStoredOffset ids.Offset `json:"first_stored_offset,omitempty"`
 	MaxRecordBytes    int64      `json:"max_record_bytes,omitempty"`
-	// UnattachedStartTime is when the node started, unless a receiver has reported a stream to it since.
-	UnattachedStartTime time.Time `json:"unattached_start_time,omitzero"`
-	// StandbyConnectTime, in the reply to a report, is when the node last connected to a standby, which may have restarted.
-	StandbyConnectTime time.Time `json:"standby_connect_time,omitzero"`
 	// TermStartTime is when the node learned of its term, on its clock. Earlier records may have another node's timestamps.
 	TermStartTime time.Time `json:"term_start_time,omitzero"`
 	// TermStartOffset is the saved offset that it knew then.

@@ -1,0 +1,257 @@
+package fence
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/postgres/commitcheck"
+	"github.com/epochlog/epochlog/internal/postgres/dsn"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+const (
+	// probeConnectTimeout is the default connect_timeout for the old primary. A silent one delays the fence by it.
+	probeConnectTimeout = 2 * time.Second
+	// undecidedTimeout is how long the fence waits for the end of a shutdown or of a check.
+	// It outlasts one attempt of the receiver, whose report may be that old.
+	undecidedTimeout = 2 * dsn.DefaultConnectTimeout
+)
+
+// assessment is what is known of the old primary. Its UnverifiedReason is empty only if one of these proves that the
+// log has each COMMIT that returned, apart from the Exceptions:
+//
+//   - A receiver or this process has just checked the server.
+//   - Its timeline has ended in the log: that has its shutdown checkpoint, or it is a standby whose WAL the log has.
+//   - It was pinned at the last stored check, and the log has no later change of its catalog.
+type assessment struct {
+	*wire.ReceiverStatus
+	stored logview.SourceState
+	// isUndecided is true if a receiver's next attempt or the end of a shutdown may supply the proof.
+	isUndecided bool
+	// hasEnded is true if the server's timeline has ended in the log.
+	hasEnded bool
+}
+
+// assessOldPrimary asks the receivers, the log and if necessary the server.
+func assessOldPrimary(ctx context.Context, logClient *client.Client, options Options) (assessment, error) {
+	reporter := logClient.NewReceiverReporter()
+	defer reporter.Close()
+	var probe commitcheck.Probe
+	for deadline := time.Now().Add(undecidedTimeout); ; wait.Sleep(ctx, replayPollInterval) {
+		report, err := queryReceivers(ctx, reporter)
+		if err != nil {
+			return assessment{}, err
+		}
+		view, stored, err := readStoredState(ctx, logClient)
+		if err != nil {
+			return assessment{}, err
+		}
+		result := assessment{ReceiverStatus: report, stored: stored}
+		isDetached := report.State != wire.ReceiverStreaming || report.CheckID == 0
+		if isDetached {
+			if !pgserver.IsLoginRefused(probe.Err) { // Each refusal fills the server's log.
+				probe = probeSource(ctx, view, stored, options)
+			}
+			err := probe.StoreResult(ctx, logview.RemoteLog{Client: logClient}, view, &result.stored)
+			if errors.Is(err, client.ErrConflict) {
+				continue
+			} else if err != nil {
+				return assessment{}, fmt.Errorf("save the check of the old primary: %w", err)
+			}
+			result.hasEnded = probe.HasEnded || view.EndsWithShutdown(ctx)
+			result.addDetachedFindings(probe)
+		}
+		result.addUncheckedChanges(isDetached && options.DSN != "")
+		if !result.isUndecided || time.Now().After(deadline) {
+			return result, nil
+		}
+	}
+}
+
+// queryReceivers returns the reply to a wire.ReceiverQuery once no check is running.
+func queryReceivers(ctx context.Context, sink logview.ReportSink) (*wire.ReceiverStatus, error) {
+	report := &wire.ReceiverStatus{State: wire.ReceiverQuery}
+	for report.State == wire.ReceiverQuery {
+		var err error
+		if report, err = logview.QueryPrimary(ctx, sink, wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: report.CheckID}); err != nil {
+			return nil, fmt.Errorf("ask the log's primary for the receiver's report: %w", err)
+		}
+	}
+	return report, nil
+}
+
+func readStoredState(ctx context.Context, logClient *client.Client) (*logview.View, logview.SourceState, error) {
+	view, err := OpenLastSection(ctx, logClient)
+	if err != nil {
+		return nil, logview.SourceState{}, err
+	}
+	stored, _, err := view.ReadSourceState(ctx)
+	stored.Timeline = max(stored.Timeline, view.Last.Timeline)
+	return view, stored, err
+}
+
+// probeSource connects to the address that the last receiver used.
+func probeSource(ctx context.Context, view *logview.View, stored logview.SourceState, options Options) commitcheck.Probe {
+	address, _, _ := strings.Cut(stored.Host, " on ")
+	name, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return commitcheck.Probe{} // A log of an earlier release stores no host.
+	}
+	connectionString := dsn.SetParameter(dsn.SetAddress(options.DSN, name, port), "target_session_attrs", "any")
+	if options.DSN == "" && stored.User != "" {
+		connectionString = dsn.SetParameter(connectionString, "user", stored.User)
+	}
+	hosts, err := dsn.Parse(connectionString)
+	if err != nil {
+		return commitcheck.Probe{Err: err}
+	}
+	host := pgserver.Host{Host: hosts[0]}
+	if pgserver.IdentifyHost(host) != stored.Host { // It is a loopback address of another machine.
+		return commitcheck.Probe{}
+	}
+	host.ApplicationName, host.FallbackTimeout = fenceApplicationName, probeConnectTimeout
+	conn, err := host.ConnectPhysical(ctx)
+	if err != nil && pgserver.MayBePrimary(err) {
+		return commitcheck.Probe{Err: err}
+	} else if err != nil {
+		return commitcheck.Probe{}
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	receiverName := cmp.Or(stored.ApplicationName, options.ApplicationName)
+	return commitcheck.ProbeServer(ctx, view, stored, &pgserver.Server{Conn: conn, Host: host}, receiverName)
+}
+
+// addDetachedFindings applies while no receiver can check the server on request.
+func (a *assessment) addDetachedFindings(probe commitcheck.Probe) {
+	host := cmp.Or(a.stored.Host, "the old primary")
+	a.addStoredExceptions(probe.Exceptions, a.stored.ExceptionNames)
+	if len(a.ListedHosts) == 0 { // The list of a running receiver is newer.
+		a.AcceptedNames = append(a.AcceptedNames, a.stored.AcceptedNames...)
+	}
+	if a.hasEnded {
+		a.UnverifiedReason = ""
+	}
+	isStopping := pgserver.IsShuttingDown(probe.Err) || slices.Contains(a.StoppingHosts, host)
+	switch isChecked := probe.IsSource && probe.Err == nil; {
+	case slices.Contains(a.RefusingHosts, host):
+		a.setUnverified(!pgserver.IsLoginRefused(probe.Err) && !isChecked,
+			"%s has answered the receiver, which could not check that its commits wait for the log", host)
+	case isStopping && !a.hasEnded:
+		a.setUnverified(true, "%s is shutting down, and the log lacks its last checkpoint", host)
+	case probe.Err != nil && !isStopping && !slices.Contains(a.CheckedHosts, host):
+		a.setUnverified(true, "neither a receiver nor this command could check that the commits of %s wait for the log: %v", host, probe.Err)
+	case a.hasEnded:
+	case a.stored.IsUnverified:
+		a.setUnverified(false, "the receiver's last check could not show that the commits of %s wait for the log", host)
+	case !isChecked && !a.stored.IsPinned:
+		a.setUnverified(false, "%s cannot be checked, and its settings may have changed unseen, "+
+			"since no check has found them on its command line (%s)", host, commitcheck.PinAdvice)
+	}
+}
+
+// addStoredExceptions adds found, and the storedNames that it lacks.
+func (a *assessment) addStoredExceptions(found []wire.AsyncException, storedNames []string) {
+	for _, exception := range found {
+		logview.AddException(a.ReceiverStatus, exception)
+	}
+	for _, name := range slices.Sorted(slices.Values(storedNames)) {
+		reason := fmt.Sprintf("at the last check of %s, commits did not wait because of %q", a.stored.Host, name)
+		if name == logview.UnverifiedException {
+			reason = a.stored.Host + " was reloaded or restarted after a receiver's last check, " +
+				"and the log lacks WAL whose commits may not have waited " +
+				"(a receiver can save it, after `epochlog postgres fence --lift` if the timeline is fenced)"
+		}
+		logview.AddException(a.ReceiverStatus, wire.AsyncException{Name: name, Reason: reason})
+	}
+}
+
+// addUncheckedChanges ignores a single change if isLeftToReplica, which is checked after it has replayed that.
+func (a *assessment) addUncheckedChanges(isLeftToReplica bool) {
+	changes := a.stored.Changes
+	if !a.hasEnded && (commitcheck.HasUnseenState(changes) || len(changes) > 0 && !isLeftToReplica) {
+		a.setUnverified(a.State == wire.ReceiverStreaming,
+			"the transaction at %s may have changed synchronous_commit of a role, database or subscription, and no check has followed it",
+			changes[0].LSN)
+	}
+}
+
+// addUncheckedTimeline applies if the replica follows a promoted server, which then is the old primary.
+func (a *assessment) addUncheckedTimeline(timeline walformat.Timeline) {
+	if timeline > a.stored.Timeline && !a.stored.IsSuccessorPinned {
+		a.setUnverified(false, "no receiver has checked the server of timeline %d, which the replica follows", timeline)
+	}
+}
+
+// setUnverified keeps the first reason.
+func (a *assessment) setUnverified(isUndecided bool, format string, values ...any) {
+	if a.UnverifiedReason == "" {
+		a.UnverifiedReason, a.isUndecided = fmt.Sprintf(format, values...), isUndecided
+	}
+}
+
+// refuseUnaccepted gives the assessment both an UnverifiedReason and that exception, if it has either.
+func (a *assessment) refuseUnaccepted(acceptedNames []string) error {
+	if a.UnverifiedReason != "" {
+		logview.AddException(a.ReceiverStatus, wire.AsyncException{Name: logview.UnverifiedException, Reason: a.UnverifiedReason})
+	}
+	for _, exception := range a.Exceptions {
+		if exception.Name == logview.UnverifiedException {
+			a.UnverifiedReason = exception.Reason
+		}
+	}
+	return refuseExceptions("a fence may not stop the old primary's commits", a.Exceptions, acceptedNames)
+}
+
+// recheckOldPrimary finds a setting that has changed while the fence waited. A failover often stops or restarts
+// the old primary at this point, so it needs no new proof.
+func recheckOldPrimary(ctx context.Context, logClient *client.Client, options Options) error {
+	result, err := assessOldPrimary(ctx, logClient, options)
+	if err != nil {
+		return err
+	}
+	return result.refuseUnaccepted(append(slices.Clone(options.AcceptedNames), logview.UnverifiedException))
+}
+
+// confirmStoredState fails for what a receiver has stored between the previous assessment and the fence.
+// It then stores whether candidate is pinned, since the next fence may come before any receiver has checked it.
+func confirmStoredState(ctx context.Context, logClient *client.Client, options Options, candidate *replica, previous assessment) error {
+	if candidate != nil {
+		if err := candidate.readProgress(ctx); err != nil {
+			return err
+		}
+	}
+	for {
+		view, stored, err := readStoredState(ctx, logClient)
+		if err != nil {
+			return err
+		}
+		result := assessment{ReceiverStatus: new(wire.ReceiverStatus), stored: stored, hasEnded: previous.hasEnded}
+		result.addStoredExceptions(nil, slices.DeleteFunc(slices.Clone(stored.ExceptionNames), func(name string) bool {
+			return name == logview.UnverifiedException || slices.Contains(previous.stored.ExceptionNames, name)
+		}))
+		// A replica that is ahead of the log may show a later change, which hides the stored one.
+		result.addUncheckedChanges(candidate != nil && candidate.replayedLSN <= view.Last.GetEnd().LSN)
+		if stored.IsUnverified && !previous.stored.IsUnverified && !view.EndsWithShutdown(ctx) {
+			result.setUnverified(false, "the receiver's last check could not show that the commits of %s wait for the log", stored.Host)
+		}
+		err = result.refuseUnaccepted(options.AcceptedNames)
+		if err != nil || candidate == nil || candidate.isPinned == stored.IsSuccessorPinned {
+			return err
+		}
+		stored.IsSuccessorPinned = candidate.isPinned
+		if err := view.AppendSourceState(ctx, logview.RemoteLog{Client: logClient}, stored); !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,58 @@
+# The fence passes only on proof
+
+## The problem
+
+At 14876c23 the receiver polled the server's settings, and the fence passed for a silent server if the last poll had stored no exception. That is no proof: one reload after the poll lets commits bypass the log.
+Each fix added a rule for one more gap: reloads, restarts of the log's nodes, checks during an outage of the log, unconfirmed servers, a wait of 3 s for receivers, a check before each stream. Eight known issues remained. Two lost commits, and the rules themselves caused the other six.
+
+## What can change, and what shows it
+
+| Cause of a bypass | Evidence |
+|---|---|
+| The server's own two settings | On the postmaster's command line they override every file until it stops. Any role sees `source = 'command line'`. Such a server is *pinned*. |
+| A default of a role or database, or a subscription | A transaction changes it, and becomes visible only after its `COMMIT` has waited. So the log has it first. |
+| A session's `SET`, a restart with other arguments, a client that takes a standby's name | None. They are in the README's limits. |
+
+So a stored check of a pinned server stays true until the log's WAL has such a transaction. The other proofs are a check of the running server, and the end of its timeline in the log.
+
+## Finding a change in the WAL
+
+| Option | Verdict |
+|---|---|
+| The fence reads the WAL since the last check | Up to 10 s of WAL in each failover. The state would also change with each check, and a changed state is repeated in every append of its section. |
+| The receiver looks for blocks of relation `1664/0/2964` | That number changes with `VACUUM FULL`. The change may commit hours later, in a subtransaction or as a prepared one, so open transactions would have to be stored. |
+| The receiver reads the cache invalidations in each commit record (kept) | They name `pg_db_role_setting` by OID, at the commit. `pg_subscription` shows as a shared catalog cache above those of roles and databases; a tablespace or a replication origin does too, which costs one check. |
+
+The receiver stores the change in the same append as the commit. A check removes it once the check's snapshot shows that transaction. If the server is lost in between, the replica shows the result of one change after its replay. The first version trusted any replica for that, but one that is ahead of the log may already show the reset.
+A session that starts within a record cannot tell what that is, and counts it as a change. The size of `xl_xact_stats_item` differs in PostgreSQL 18, and the page's magic number tells which applies. A commit record that cannot be parsed counts as a change.
+
+## Two changes between two checks
+
+A default that is set and reset leaves a connection that no catalog shows. The WAL does not give the value either: it may be in a compressed page image, or cut to the bytes that differ.
+Counting all connections of that time would fail every migration script with two `ALTER ROLE` statements, until a pool reconnects.
+But the receiver decides when a commit becomes visible. It holds back the confirmation of the second change until it has checked the first, so it sees every state. That delays all commits by one check, and by 2 to 3 s if checks hang.
+Only then are the connections of that time `unverified`.
+
+## Connections that keep a default
+
+The log stores each asynchronous default with the OIDs of its role and database, and the time of its correction. A connection has it if it matches and started earlier. That one comparison replaces the lists of PIDs and the rules for renamed and dropped roles.
+It needs `backend_start`, and so `pg_read_all_stats`. A receiver without that still streams, since stopping would block every commit after an upgrade, but its server is `unverified`.
+
+Nothing tells when a standby replayed a correction. Counting all of its connections forever would refuse failovers for a default of last year. So the fence assumes 10 s, and the first check after the promotion a day.
+A connection in between loses nothing in that failover, and is an exception before the next one.
+
+## What stayed
+
+- One comparison of the reload time, for a server that answers and is not pinned. Without it, a repeated fence of such a server would always refuse, since the log can no longer get its WAL.
+- A server that answers but cannot be checked is refused even if it was pinned. It may have been restarted, and here, unlike with silence, a refusal forbids no failover after the loss of a host.
+
+## Patroni
+
+Patroni passes only a fixed list of settings on the command line, and runs `bin_dir/postgres`. `postgres wrap` writes a directory of links in which `postgres` is a script that ends in `exec`, so the PID stays that of the postmaster.
+A link to `pg_ctl` would start the real `postgres` beside it, so that is a script too.
+
+## Costs
+
+- Without the upgrade steps, a failover after the loss of the host is refused. Reproductions that fence a lost server with its settings in a file, or use a role without `pg_read_all_stats`, need those steps too.
+- An operator can no longer release waiting commits with a reload.
+- A restart without the options during an outage of the log was sometimes seen by a receiver that outlasted the outage. It is now within the limit on restarts.
