@@ -42,9 +42,23 @@ A longer window still makes an ordinary hold, because the member may really have
 
 What is left is under "Limits" in the README: if no report exists when the window is set, a member that released the log and one that lost it leave the same disks.
 
+## Four failures of earlier sweeps
+
+Their commits no longer exist, so each was traced from its description, and reproduced on today's code.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| The guard took a member's report of an earlier epoch for all that it had. | Product, and a current report had the same fault. The guard counted only what the member had copied so far. Ending its window then released the rest, which the others kept only for it. | It counts all log in the window that a reachable holder has. `sim.TestShorterWindowIsRefusedWhileTheOthersKeepItsLog` |
+| The guard measured a shorter window from that member's own end of the log. | Product. A member's idea of the primary's end may be 500 ms old, so a size passed that no longer covered its first segment. | It measures to the highest end of any report. `topology.TestChangesKeepTheLastCopy` |
+| The archive ended with a hole of 52 bytes, without a record. | Product. That is a term's start marker, left out by an object from a detached range. No read crosses the hole, and `check` is critical. The nodes held no hole without a record, so they released the only log that could fill it. | They hold one that the uploader has found and a holder has. `retention.TestArchiveHoldsAHoleWithoutARecordThatANodeCanFill` |
+| A node released a damaged segment, and the check counted a last copy. | The check. It finds a flipped bit by reading the file, which a start may have deleted already. A counter showed that in 5 of 2,000 seeds. | It remembers the damaged segments. |
+
+The third is reproduced in the uploader and in `Decide` separately, and the fourth only as far as the miscount. If every copy of such a marker is destroyed, a read of the archive still stops there.
+
 ## The simulator's checks
 
 - One disk fault used to explain every later recorded loss. Now each record needs a cause: a fault destroyed that record on a disk that has not had it since, a destroyed disk's
   last report may still list it, or it went at a limit or with a permission. `TestEarlierDiskFaultExplainsNoLossOfOtherLog` plants a false loss after a wipe.
 - A wiped disk no longer excuses a later trim or shorter window that deletes the last copy.
+- `TestRandomChangesOfWindows` changes windows far more often than an ordinary seed, under the faults that silence or empty a member. Three in four of its seeds set a baseline.
 - Ending the only window that outlasts a trim needs a permission, whichever member still stores the segment.

@@ -70,8 +70,9 @@ func (n *nodeShell) observeCopy(mayBeDamage bool) {
 	s, d := n.sim, n.host.disk
 	var before ids.RangeSet
 	if !isExtension(d.stored, n.stored) {
-		before = s.getCopy(n.host)
+		before = s.getCopy(n.host).Subtract(d.lastFlipped) // A flipped bit goes with its file, which a start may have deleted already.
 	}
+	d.lastFlipped = s.getFlipped(n.host)
 	if d.stored = n.stored; d.durable != nil {
 		d.lastDurable = d.durable
 	}

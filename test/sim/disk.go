@@ -30,6 +30,8 @@ type disk struct {
 	// reportedEpoch is the last that a process on this disk showed to an operator.
 	reportedEpoch ids.Epoch
 	flips         []bitFlip
+	// lastFlipped holds the segments that had a flipped bit when stored was set.
+	lastFlipped ids.RangeSet
 	// detached is the last that the log reported, less what may be released.
 	detached storedLog
 	// stored is all that its last process stored.

@@ -99,7 +99,7 @@ func (a *action) MarshalText() ([]byte, error) { return []byte(a.name), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *action) UnmarshalText(name []byte) error {
-	for _, known := range slices.Concat(faultActions, archiveFaultActions, operatorActions) {
+	for _, known := range slices.Concat(faultActions, archiveFaultActions, operatorActions, windowActions) {
 		if known.name == string(name) {
 			*a = known
 			return nil

@@ -36,8 +36,8 @@ func TestShorterWindowIsRefusedIfItHidesTrimmedRecords(t *testing.T) {
 				shortening.AllowHistoryLoss = true
 				c.commitChange(c.attachCopies(shortening))
 				c.runFor(time.Second)
-				recorded := topology.FormatRanges(topology.ListOffsetRanges(c.getNewest().GetLostRanges()))
-				c.require(recorded == hidden, "the recorded loss is %s, expected %s", recorded, hidden)
+				losses := c.getNewest().Losses
+				c.require(len(losses) == 1 && topology.FormatRanges(losses[0].Hidden) == hidden, "the losses are %+v, expected %s", losses, hidden)
 				c.isLoadEnabled = true
 			})
 		})

@@ -316,8 +316,10 @@ func (d *decision) findMissing() {
 		if member != nil && a.Epoch < member.LengthenedEpoch {
 			lacked = d.existing // It may have released more since, by shorter windows.
 		}
-		if a.Missing = a.Windows.Select(lacked); a == d.archive {
-			a.Missing = a.Missing.Union(holes).SelectRecords() // It fills no hole without a record, which would then pin log for ever.
+		a.Missing = a.Windows.Select(lacked)
+		if a == d.archive {
+			// No read crosses a hole, even without a record. But only one that the uploader has found, and can fill, may pin log.
+			a.Missing = a.Missing.Union(holes).SelectRecords().Union(holes.Intersect(a.Unreadable).Intersect(d.Available))
 		}
 		if a.Missing = a.Missing.Union(hold); isAbandoned(member) {
 			continue

@@ -272,6 +272,21 @@ func (o oracle) findMismatch(plan *Plan) string {
 	return ""
 }
 
+// The archive has the start of a segment, without the term's start marker that ends it.
+func TestArchiveHoldsAHoleWithoutARecordThatANodeCanFill(t *testing.T) {
+	marker := ids.RangeSet{{First: makePoint(5), End: ids.Point{Position: 6, Offset: 5}}}
+	archived := ids.NewRangeSet(ids.Range{End: makePoint(logEnd)}).Subtract(marker)
+	configuration := &topology.Configuration{Members: []topology.Member{{ID: 1}}, Archive: topology.Archive{ID: "archive"}}
+	configuration.Policy.History.Bytes = 1
+	plan := Decide(&Input{Configuration: configuration, Locate: locateWindow, LocateLate: locateWindow, Holders: []Holder{
+		{Account: wire.Account{Member: 1, Has: everything, End: logEnd}, Contact: Confirmed},
+		{Account: wire.Account{Has: archived, End: logEnd}, Contact: Confirmed, Holes: marker, Unreadable: marker},
+	}})
+	if keepFrom := plan.Find(1).KeepFrom; keepFrom != 5 {
+		t.Errorf("the node keeps the log from position %d, expected 5", keepFrom)
+	}
+}
+
 func TestDecideAgreesWithTheRulesForEachPosition(t *testing.T) {
 	for range 20_000 {
 		input := drawInput()

@@ -122,7 +122,7 @@ type assessment struct {
 }
 
 // subtractPolicyLog returns set without kept, the log that the policy's window keeps. That is whole segments, of which a
-// node hides the trimmed records. Their positions are unknown, so one byte stands for those that the subject still serves.
+// node hides the trimmed records. Their positions are unknown, so one byte stands for those before hiddenEnd.
 func (a *assessment) subtractPolicyLog(set, kept ids.RangeSet) ids.RangeSet {
 	remaining := set.Subtract(kept)
 	for _, r := range set {
@@ -284,10 +284,12 @@ func (c *Configuration) SelectEvidence(change Change, copies []Copy) []Copy {
 		return nil
 	}
 	// The loss of a silent subject has no end, so only the reports of the others say what to record.
-	findLoss := func(copies []Copy) []ids.RangeSet {
+	findLoss := func(copies []Copy) []Loss {
 		change.Copies = copies
-		lost := c.FindHistoryLoss(change)
-		return []ids.RangeSet{lost, c.selectRecordedLoss(lost, change, false), c.selectRecordedLoss(lost, change, true)}
+		return []Loss{{Ranges: c.FindHistoryLoss(change)}, c.describeAllowedLoss(change, false), c.describeAllowedLoss(change, true)}
+	}
+	isEqual := func(left, right Loss) bool {
+		return slices.Equal(left.Ranges, right.Ranges) && slices.Equal(left.Hidden, right.Hidden)
 	}
 	if !slices.ContainsFunc(copies, func(entry Copy) bool { return entry.Member == subject }) {
 		copies = append(slices.Clip(copies), newUnknownCopy(subject))
@@ -296,7 +298,7 @@ func (c *Configuration) SelectEvidence(change Change, copies []Copy) []Copy {
 	expectedLoss := findLoss(evidence)
 	for index, entry := range slices.Backward(copies) {
 		shorter := slices.Delete(slices.Clone(evidence), index, index+1)
-		if entry.Member != subject && slices.EqualFunc(findLoss(shorter), expectedLoss, slices.Equal) {
+		if entry.Member != subject && slices.EqualFunc(findLoss(shorter), expectedLoss, isEqual) {
 			evidence = shorter
 		}
 	}
@@ -310,7 +312,10 @@ func (c *Configuration) FindHistoryLoss(change Change) ids.RangeSet {
 	if !isFound || len(change.Copies) == 0 && (member == nil || member.History == nil) {
 		return nil // Without any report, a change is a plan.
 	}
-	a := c.assessCopies(subject, change.Copies)
+	return c.findAssessedLoss(new(c.assessCopies(subject, change.Copies)), change)
+}
+
+func (c *Configuration) findAssessedLoss(a *assessment, change Change) ids.RangeSet {
 	if change.Kind != KindSetMember {
 		return a.findLastCopies()
 	}

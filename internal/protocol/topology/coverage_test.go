@@ -142,8 +142,9 @@ func TestTrimmedRecordsOfAKeptSegmentAreALoss(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if recorded := FormatRanges(ListOffsetRanges(next.GetLostRanges())); recorded != "offsets 900 to 949" {
-			t.Errorf("%s: the recorded loss is %q, expected offsets 900 to 949", name, recorded)
+		// A position would be taken for lost log, and hide a later loss of that segment.
+		if len(next.Losses) != 1 || len(next.GetLostRanges()) > 0 || FormatRanges(next.Losses[0].Hidden) != "offsets 900 to 949" {
+			t.Errorf("%s: the recorded losses are %+v, expected the hidden offsets 900 to 949 alone", name, next.Losses)
 		}
 	}
 }

@@ -30,6 +30,15 @@ func ListOffsetRanges(set ids.RangeSet) (ranges []OffsetRange) {
 	return ranges
 }
 
+func selectOffsetsBefore(ranges []OffsetRange, end ids.Offset) (selected []OffsetRange) {
+	for _, r := range ranges {
+		if r.First < end {
+			selected = append(selected, OffsetRange{r.First, min(r.End, end)})
+		}
+	}
+	return selected
+}
+
 // FormatRanges returns text such as "offsets 0 to 41, 80 to 99". Both bounds are inclusive.
 func FormatRanges(ranges []OffsetRange) string {
 	parts := make([]string, len(ranges))
@@ -49,6 +58,13 @@ type Loss struct {
 	Cause  string       `json:"cause"`
 	// Restored is the part of Ranges that a holder has had again since. Its loss would be a new one.
 	Restored ids.RangeSet `json:"restored,omitempty"`
+	// Hidden holds the trimmed records that a change gave up, and whose segment the nodes keep. Their positions are unknown.
+	Hidden []OffsetRange `json:"hidden,omitempty"`
+}
+
+// ListRecords returns the records of ranges, which is a part of l.Ranges, and then the hidden ones.
+func (l *Loss) ListRecords(ranges ids.RangeSet) []OffsetRange {
+	return append(ListOffsetRanges(ranges), l.Hidden...)
 }
 
 // GetLostRanges returns the log that has not been restored.
@@ -67,8 +83,9 @@ func (c *Configuration) GetAbandonedRanges() ids.RangeSet {
 	return c.GetLostRanges().Union(c.Baseline.Absent)
 }
 
-func (c *Configuration) addLoss(ranges ids.RangeSet, change Change, cause string) {
-	c.Losses = append(slices.Clip(c.Losses), Loss{Ranges: ranges, Epoch: c.Epoch + 1, Time: change.Time, Cause: cause})
+func (c *Configuration) addLoss(loss Loss, change Change, cause string) {
+	loss.Epoch, loss.Time, loss.Cause = c.Epoch+1, change.Time, cause
+	c.Losses = append(slices.Clip(c.Losses), loss)
 	if len(c.Losses) > MaxLosses {
 		c.Baseline.Absent, c.Losses = c.Baseline.Absent.Union(c.Losses[0].GetLostRanges()), c.Losses[1:]
 	}
@@ -79,7 +96,9 @@ func (c *Configuration) truncateLosses(end ids.Point) {
 	reused, previous := ids.NewSuffix(end), c.Losses
 	c.Losses, c.Baseline = nil, c.Baseline.truncate(reused)
 	for _, loss := range previous {
-		if loss.Ranges, loss.Restored = loss.Ranges.Subtract(reused).SelectRecords(), loss.Restored.Subtract(reused); len(loss.Ranges) > 0 {
+		loss.Ranges, loss.Restored = loss.Ranges.Subtract(reused).SelectRecords(), loss.Restored.Subtract(reused)
+		loss.Hidden = selectOffsetsBefore(loss.Hidden, end.Offset)
+		if len(loss.ListRecords(loss.Ranges)) > 0 {
 			c.Losses = append(c.Losses, loss)
 		}
 	}
@@ -89,7 +108,7 @@ func recordLoss(c *Configuration, change Change) error {
 	if len(change.Lost) == 0 || len(change.Lost) > MaxLosses {
 		return Refuse("a loss has %d ranges, expected 1 to %d", len(change.Lost), MaxLosses)
 	}
-	c.addLoss(change.Lost, change, change.Reason)
+	c.addLoss(Loss{Ranges: change.Lost}, change, change.Reason)
 	return nil
 }
 
@@ -112,23 +131,31 @@ func (c *Configuration) guardHistory(next *Configuration, change Change) error {
 		return nil
 	}
 	subject, _ := c.FindHistorySubject(change)
-	if lost = c.selectRecordedLoss(lost, change, next.FindMember(subject) != nil); len(lost) > 0 {
-		next.addLoss(lost, change, "an operator allowed it: "+summarizeChange(c, next, change))
+	if loss := c.describeAllowedLoss(change, next.FindMember(subject) != nil); len(loss.ListRecords(loss.Ranges)) > 0 {
+		next.addLoss(loss, change, "an operator allowed it: "+summarizeChange(c, next, change))
 	}
 	return nil
 }
 
-// selectRecordedLoss returns the part of lost, the result of FindHistoryLoss, that is recorded if change is allowed.
+// describeAllowedLoss returns the part of FindHistoryLoss that is recorded if change is allowed.
 // isMemberNext is true if the subject is still a member in the next epoch.
-func (c *Configuration) selectRecordedLoss(lost ids.RangeSet, change Change, isMemberNext bool) ids.RangeSet {
-	// What a reachable member has of the policy's window is still copied, before it leaves or while it stays.
+func (c *Configuration) describeAllowedLoss(change Change, isMemberNext bool) (loss Loss) {
 	subject, _ := c.FindHistorySubject(change)
-	if a := c.assessCopies(subject, change.Copies); isMemberNext && !a.subject.IsSilent {
-		lost = a.subtractPolicyLog(lost.Intersect(a.findWindowLoss()), ids.NewSuffix(a.policyStart))
+	a := c.assessCopies(subject, change.Copies)
+	window, hiddenEnd := a.findWindowLoss(), a.hiddenEnd
+	a.hiddenEnd = 0 // A stored range needs true positions.
+	lost := c.findAssessedLoss(&a, change)
+	// What a reachable member has of the policy's window is still copied, before it leaves or while it stays.
+	if isMemberNext && !a.subject.IsSilent {
+		lost = lost.Intersect(a.findWindowLoss()).Subtract(ids.NewSuffix(a.policyStart))
 	} else {
-		lost = a.subtractPolicyLog(lost, a.covered.SelectFrom(a.policyStart))
+		lost = lost.Subtract(a.covered.SelectFrom(a.policyStart))
 	}
-	return slices.DeleteFunc(lost.SelectRecords(), func(r ids.Range) bool { return r.End == ids.UnboundedPoint })
+	loss.Ranges = slices.DeleteFunc(lost.SelectRecords(), func(r ids.Range) bool { return r.End == ids.UnboundedPoint })
+	if !a.hasSuccessor {
+		loss.Hidden = selectOffsetsBefore(ListOffsetRanges(window.Subtract(loss.Ranges)), hiddenEnd)
+	}
+	return loss
 }
 
 // RefuseHistoryLoss returns the refusal of a change that may remove the last copy of lost
