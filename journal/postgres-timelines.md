@@ -1,5 +1,7 @@
 # PostgreSQL's timelines
 
+The rules of "What proves that a server has the log's WAL" are replaced by [postgres-lineage.md](postgres-lineage.md).
+
 ## Problem
 
 On 9caaa5da337e, four sequences of ordinary actions gave wrong rows without an error. A stock `archive_command` gets the first two right.

@@ -12,4 +12,4 @@
 
 **Cost.** One more login, and a search of up to 256 MiB of WAL, for a server that would otherwise be refused.
 
-**Test.** `TestPostgresAcceptsACompleteRecoveryWithoutWALKeepSize`, `TestPostgresRefusesARecoveryThatReplayedAnotherLastCommit`, and the marked `TestPostgresAcceptsARestartedRecoveryWithoutWALKeepSize`
+**Test.** `TestPostgresAcceptsACompleteRecoveryWithoutWALKeepSize`, `TestPostgresRefusesARecoveryThatReplayedAnotherLastCommit`, and `TestPostgresRefusesARestartedRecoveryWithoutWALKeepSize`

@@ -1,4 +1,6 @@
-# An equal checkpoint admitted a diverged copy (partly open)
+# An equal checkpoint admitted a diverged copy
+
+This fix is replaced by [postgres-lineage.md](../postgres-lineage.md).
 
 **Found by.** A model tester of the PostgreSQL bridge.
 

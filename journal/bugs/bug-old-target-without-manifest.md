@@ -8,6 +8,9 @@
 
 **Fix.** A time or LSN is compared with the backup's checkpoint, a file that is older than the backup is inherited, and `recovery_target_timeline = current` is judged on timeline 1 too. For an edited file, the log stores the targets with which the database ran. Zone names, and the formats that do not depend on `DateStyle`, are parsed. An unknown zone stands for every offset, and is refused as unreadable only if that leaves the answer open.
 
-**Cost.** An earlier release's log has no such record, so in its backups an inherited `immediate` or name on timeline 1, in an edited file, still passes for a new one.
+**Second fix.** An earlier release's log has no such record, so in its backups an inherited `immediate` or name on timeline 1, in an edited file, still passed for a new one.
+A target is now new, inherited or of unknown origin, and only the first passes. The same applies if no check had succeeded when the backup's segment began.
 
-**Test.** `TestPostgresRecoveryRefusesAnOldTargetWithoutAManifest`, `TestPostgresRecoveryRefusesAnOldTargetInAnEditedFile`, `TestParseTargetTimeKnowsZoneNames`
+**Cost.** Such a recovery needs its target on the server's command line, a manifest, or `postgres restore`.
+
+**Test.** `TestPostgresRecoveryRefusesAnOldTargetWithoutAManifest`, `TestPostgresRecoveryRefusesAnOldTargetInAnEditedFile`, `TestPostgresRecoveryRefusesATargetInAFileIfTheLogHasNoTargets`, `TestParseTargetTimeKnowsZoneNames`

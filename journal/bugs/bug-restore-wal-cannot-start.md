@@ -10,4 +10,4 @@
 
 **Cost.** Existing lines must still be changed, for a shell that cannot fork; [a later fix](bug-runtime-exit-ends-recovery.md) covers the runtime. A standby stops at such a failure too.
 
-**Test.** `TestPostgresRecoveryAbortsIfRestoreWALCannotStart`, `TestPostgresRecoveryWithoutTheTrapDoesNotEndAtOneFailedStart`
+**Test.** `TestPostgresRecoveryAbortsIfRestoreWALCannotStart`, `TestPostgresRecoveryDoesNotEndAtAFalseEndOfTheWAL`

@@ -23,6 +23,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/lab/s3test"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
@@ -51,7 +52,8 @@ func TestPostgresRestoresFromTheArchive(t *testing.T) {
 	f.grantAccess(f.getPath("archive"))
 	startOffline := func(name, flags string) *server {
 		f.copyDirectory("backup", name, "recovery.signal")
-		return f.startServer(name, fmt.Sprintf("restore_command='%s' postgres restore-wal --archive '%s' %s %%f %%p", f.getPath("epochlog"), url, flags))
+		return f.startServer(name, "restore_command="+restore.RestoreCommandPrefix+
+			fmt.Sprintf("'%s' postgres restore-wal --archive '%s' %s %%f %%p", f.getPath("epochlog"), url, flags))
 	}
 	startOffline("aborted", "").expectFailure("--allow-stale")
 	expectCommits(startOffline("offline", "--allow-stale").awaitWritable(), 1, 2, 3)

@@ -12,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
 )
 
 func isSynchronous(database *admin.DatabaseStatus) bool {
@@ -78,7 +79,7 @@ func TestPostgresStandbyThatMissesAHistoryFileGetsNoAbandonedWAL(t *testing.T) {
 	// During an outage of the log, a standby's request ends with status 1.
 	f.copyDirectory("backup", "standby", "standby.signal")
 	standby := f.startServer("standby", "wal_retrieve_retry_interval=100ms",
-		"restore_command=test %f = 00000002.history && mkdir has_failed 2>/dev/null && exit 1; "+f.formatRestoreCommand(""))
+		"restore_command="+restore.RestoreCommandPrefix+"test %f = 00000002.history && mkdir has_failed 2>/dev/null && exit 1; "+f.formatRestoreCommand(""))
 	standby.awaitCondition("count(*) = 2 FROM commits")
 	rows, err := query[string](standby, "SELECT id::text FROM commits ORDER BY id")
 	require.NoError(t, err)

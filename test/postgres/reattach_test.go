@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
@@ -29,4 +30,21 @@ func TestPostgresRepeatedAttachKeepsOmittedSettings(t *testing.T) {
 	attachDatabase("--slot=second")
 	expected.Slot, expected.SSLMode, expected.AcceptedNames = "third", "prefer", nil
 	attachDatabase("--slot=third", "--sslmode=prefer", "--accept-async=")
+}
+
+func TestPostgresAttachAsksBeforeItDropsTheServerThatStreams(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startAttachedPrimary()
+	f.initDatabase("other")
+	other := f.startServer("other").awaitWritable()
+	if result := f.cluster.Run("", "postgres", "attach", "--host", other.getAddress()); result.Status == 0 ||
+		!strings.Contains(result.Stderr, "its commits stop returning") || !strings.Contains(result.Stderr, "--yes") {
+		t.Fatalf("attach gave %v, expected a refusal that asks for --yes", result)
+	}
+	primary.execute("INSERT INTO commits VALUES (1)")
+	// Adding or removing another host is routine.
+	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress()+","+other.getAddress(), "--wait")
+	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress(), "--wait")
+	primary.execute("INSERT INTO commits VALUES (2)")
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
 )
 
 const (
@@ -131,7 +132,8 @@ func TestPostgresPromotionAfterAFailedReadIsComparedWithTheLog(t *testing.T) {
 
 	silent := startProxy(t, primary.getAddress())
 	silent.setBlocked(true)
-	command := fmt.Sprintf("restore_command=case %%f in *.history) %s;; *) %s;; esac", f.formatRestoreCommand(""), f.formatRestoreCommand("--site absent --timeout 100ms"))
+	command := fmt.Sprintf("restore_command=%scase %%f in *.history) %s;; *) %s;; esac", restore.RestoreCommandPrefix,
+		f.formatRestoreCommand(""), f.formatRestoreCommand("--site absent --timeout 100ms"))
 	standby = f.restartStandby("standby", "", command, "primary_conninfo=postgres://postgres@"+silent.address)
 	standby.awaitCondition("count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'RecoveryWalStream'")
 	replayedLSN := standby.getValue("SELECT pg_last_wal_replay_lsn()::text")

@@ -54,6 +54,7 @@ func (f *fixture) startDivergedCopy() (original, diverged *server) {
 func (f *fixture) writeDivergedRows() (original, diverged *server, resumeCopy func()) {
 	primary, receiver := f.startPrimary(quietSetting)
 	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (-1)") // The original then gets no marker, which the copy would lack.
 	primary.stop(syscall.SIGINT)
 	receiver.stop(syscall.SIGTERM)
 	f.copyDirectory("primary", "copy")
@@ -87,30 +88,81 @@ func TestPostgresRefusesAnUnprovenServerAtAnotherAddress(t *testing.T) {
 	expectRefusal()
 }
 
-// appendCheckpointOfCopy gives the log the checkpoint that the original would have written in the same second.
-func (f *fixture) appendCheckpointOfCopy(diverged *server) {
+// appendCheckpointOfCopy gives the log the checkpoint that the original would have written in the same second, and the WAL of actions.
+func (f *fixture) appendCheckpointOfCopy(diverged *server, actions ...func()) {
 	diverged.changeSetting("wal_keep_size", "64MB")
-	numbers, err := query[int64](diverged, "SELECT div(pg_switch_wal() - '0/0', 1 << 20)::bigint")
+	numbers, err := query[int64](diverged, "SELECT div(pg_current_wal_flush_lsn() - '0/0', 1 << 20)::bigint")
 	require.NoError(f.t, err)
-	f.appendSegment(diverged, "copy", uint64(numbers[0]))
+	for _, action := range actions {
+		action()
+	}
+	lastNumbers, err := query[int64](diverged, "SELECT div(pg_switch_wal() - '0/1', 1 << 20)::bigint")
+	require.NoError(f.t, err)
+	for number := numbers[0]; number <= lastNumbers[0]; number++ {
+		f.appendSegment(diverged, "copy", uint64(number))
+	}
 	_, err = f.newPostgresClient().Append(f.cluster.NewContext(), f.awaitStoredText(`{"host":`))
 	require.NoError(f.t, err)
 }
 
 // promoteDivergedCopy gives the log the last checkpoint of diverged, and restarts that on a new timeline.
-func (f *fixture) promoteDivergedCopy(diverged *server, restoreCommand string) *server {
-	f.appendCheckpointOfCopy(diverged)
+func (f *fixture) promoteDivergedCopy(diverged *server, restoreCommand string, actions ...func()) *server {
+	f.appendCheckpointOfCopy(diverged, actions...)
 	diverged.stop(syscall.SIGINT)
 	f.writeFile("copy/recovery.signal", "")
-	return f.startServer("copy", "restore_command="+restoreCommand).awaitWritable()
+	return f.startServer("copy", quietSetting, "restore_command="+restoreCommand).awaitWritable()
+}
+
+func (f *fixture) expectUnproven(offered *server) {
+	f.t.Helper()
+	if receiver, cause := f.offerServer(offered); receiver != nil || !strings.Contains(cause, "cannot prove") {
+		f.t.Fatalf("the log accepted the server, or refused it with %q", cause)
+	}
 }
 
 func TestPostgresRefusesThePromotionOfACopyWithAnEqualCheckpoint(t *testing.T) {
 	t.Parallel()
+	for name, writeEqualWAL := range map[string]func(diverged *server){
+		"alone":                    func(*server) {},
+		"with the end of a backup": func(diverged *server) { diverged.takeBackup("own") },
+		"with three segments": func(diverged *server) {
+			diverged.execute("SELECT pg_switch_wal()", "CHECKPOINT", "SELECT pg_switch_wal()", "CHECKPOINT", "SELECT pg_switch_wal()", "CHECKPOINT")
+		},
+		"with a bulk load": func(diverged *server) {
+			diverged.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 17 << 20))")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			_, diverged := f.startDivergedCopy()
+			f.expectUnproven(f.promoteDivergedCopy(diverged, f.formatRestoreCommand(""), func() { writeEqualWAL(diverged) }))
+		})
+	}
+}
+
+func TestPostgresRefusesACopyWithAnEqualCheckpointThatIsPromotedAfterAFence(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, nil)
 	_, diverged := f.startDivergedCopy()
-	if receiver, cause := f.offerServer(f.promoteDivergedCopy(diverged, f.formatRestoreCommand(""))); receiver != nil || !strings.Contains(cause, "cannot prove") {
-		t.Fatalf("the log accepted the copy, or refused it with %q", cause)
+	f.appendCheckpointOfCopy(diverged)
+	diverged.stop(syscall.SIGINT)
+	f.writeFile("copy/standby.signal", "")
+	diverged = f.startServer("copy", quietSetting)
+	diverged.awaitCondition("pg_is_in_recovery()")
+	f.cluster.MustRun("", "postgres", "fence", "--accept-async", "unverified")
+	diverged.execute("SELECT pg_promote()")
+	f.expectUnproven(diverged)
+}
+
+// The README states this limit. The copy can replay a later commit of the database, since its own records have the same lengths.
+func TestPostgresCannotTellACopyThatHasReplayedALaterCommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	_, diverged := f.startDivergedCopy()
+	promoted := f.promoteDivergedCopy(diverged, "false", func() { diverged.execute("INSERT INTO commits VALUES (2)") })
+	if receiver, cause := f.offerServer(promoted); receiver == nil {
+		t.Fatalf("the log refused a server whose WAL and history are those of a genuine standby: %s", cause)
 	}
 }
 
@@ -247,6 +299,14 @@ func TestPostgresAcceptsACompleteRecoveryWithoutWALKeepSize(t *testing.T) {
 	restored.execute("INSERT INTO commits VALUES (2)")
 }
 
+// After a restart, that server has no more evidence than a diverged copy.
+func TestPostgresRefusesARestartedRecoveryWithoutWALKeepSize(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.recoverWithoutWALKeepSize().stop(syscall.SIGINT)
+	f.expectUnproven(f.startServer("restored", synchronousSetting).awaitWritable())
+}
+
 // The copy's last commit has the position and the length of the log's, but another time.
 func TestPostgresRefusesARecoveryThatReplayedAnotherLastCommit(t *testing.T) {
 	t.Parallel()
@@ -262,16 +322,27 @@ func TestPostgresRefusesARecoveryThatReplayedAnotherLastCommit(t *testing.T) {
 	}
 }
 
+// awaitMarker runs an action that commits nothing, and waits until the receiver has committed a marker and the log has saved it.
+func (s *server) awaitMarker(action func()) {
+	s.t.Helper()
+	const nextID = "pg_snapshot_xmax(pg_current_snapshot())"
+	previousID := s.getValue("SELECT " + nextID + "::text")
+	action()
+	s.awaitCondition(nextID + " > '" + previousID + "'")
+	s.execute("SELECT pg_switch_wal()") // It flushes the marker.
+	s.awaitSavedWAL()
+}
+
 func TestPostgresAcceptsTheRestoreOfABackupWithoutALaterCommit(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	primary, receiver := f.startPrimary(quietSetting)
 	primary.execute("INSERT INTO commits VALUES (1)")
-	primary.takeBackup("backup")
+	primary.awaitMarker(func() { primary.takeBackup("backup") })
 	f.expectRestoredBackupToAttach(primary, receiver)
 }
 
-// A standby's backup writes no record of its end, so the segments that restore-wal adds are the only evidence.
+// A standby's backup writes no record of its end, and starts after the last commit of an application.
 func TestPostgresAcceptsTheRestoreOfAnIdleStandbysBackup(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
@@ -289,7 +360,7 @@ func TestPostgresAcceptsAnIdleStandbysBackupAfterARestoreOrAPromotion(t *testing
 			primary.stop(syscall.SIGINT)
 			receiver.stop(syscall.SIGTERM)
 			var successor *server
-			if method == "switchover" { // It has the segments of restore-wal, and no fence.
+			if method == "switchover" { // It has no fence.
 				successor = f.restartStandby("backup", "", "primary_conninfo=")
 				successor.awaitCondition("pg_is_in_recovery()")
 				successor.execute("SELECT pg_promote()")
@@ -320,7 +391,8 @@ func TestPostgresAcceptsTheRestoreOfAnIdleDatabaseAfterMoreSwitchesThanItKeeps(t
 	primary.execute("INSERT INTO commits VALUES (1)")
 	primary.takeBackup("restored")
 	for range 10 {
-		primary.execute("CHECKPOINT", "SELECT pg_switch_wal()")
+		primary.execute("SELECT pg_switch_wal()")
+		primary.awaitMarker(func() { primary.execute("CHECKPOINT") })
 	}
 	primary.awaitSavedWAL()
 	primary.stop(syscall.SIGQUIT)
@@ -332,11 +404,32 @@ func TestPostgresAcceptsTheRestoreOfAnIdleDatabaseAfterMoreSwitchesThanItKeeps(t
 	}
 }
 
+func TestPostgresAcceptsTheRestoreOfABulkLoadThatIsLongerThanItKeeps(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	primary.awaitMarker(func() { primary.takeBackup("restored") })
+	for range 3 {
+		primary.awaitMarker(func() {
+			primary.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 2 << 20))", "SELECT pg_switch_wal()")
+		})
+	}
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	f.writeFile("restored/recovery.signal", "")
+	// The restart makes it forget the time of the last commit that it replayed.
+	f.startServer("restored", "wal_keep_size=4MB", "restore_command="+f.formatRestoreCommand("")).awaitWritable().stop(syscall.SIGINT)
+	if receiver, cause := f.offerServer(f.startServer("restored", "wal_keep_size=4MB").awaitWritable()); receiver == nil {
+		t.Fatalf("the log refused the restore: %s", cause)
+	}
+}
+
 // takeIdleStandbyBackup writes the directory "backup", which starts after the segment of the last commit.
 func (f *fixture) takeIdleStandbyBackup(arguments ...string) (*server, *process) {
 	primary, receiver := f.startPrimary(quietSetting)
 	standby := f.startStandby(primary, "standby", "")
-	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_switch_wal()", "CHECKPOINT")
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_switch_wal()")
+	primary.awaitMarker(func() { primary.execute("CHECKPOINT") })
 	standby.awaitCondition("pg_last_wal_replay_lsn() >= '" + primary.getValue("SELECT pg_current_wal_flush_lsn()::text") + "'")
 	standby.takeBackup("backup", arguments...)
 	standby.stop(syscall.SIGQUIT)

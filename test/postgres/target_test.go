@@ -160,7 +160,45 @@ func TestPostgresRecoveryRefusesAnOldTargetInAnEditedFile(t *testing.T) {
 	f.startManualRecovery("backup", "restored", "", false).expectFailure("is left from before this backup")
 }
 
-func TestPostgresRecoveryWithoutTheTrapDoesNotEndAtOneFailedStart(t *testing.T) {
+func TestPostgresRecoveryRefusesATargetInAFileIfTheLogHasNoTargets(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments)
+	f.writeFile("primary/postgresql.auto.conf", "recovery_target = immediate\nrecovery_target_action = promote\n")
+	primary := f.startServer("primary", keepWALSetting).awaitWritable()
+	primary.execute("CREATE TABLE commits (id bigint)")
+	primary.takeBackup("backup")
+	// The log gets only WAL, as from a release before the receiver stored the server's state.
+	numbers, err := query[int64](primary, "INSERT INTO commits VALUES (1) RETURNING div(pg_current_wal_insert_lsn() - '0/0', 1 << 20)::bigint")
+	require.NoError(t, err)
+	primary.execute("SELECT pg_switch_wal()")
+	f.appendSegment(primary, "primary", uint64(numbers[0]-1))
+	f.appendSegment(primary, "primary", uint64(numbers[0]))
+	f.startManualRecovery("backup", "restored", "", false).expectFailure("may be left from before this backup")
+	f.startServer("restored", "recovery_target=immediate").awaitWritable().expectOnlyCommits("")
+	f.startManualRecovery("backup", "complete", "recovery_target = ''", false).awaitCondition("count(*) = 1 FROM commits")
+}
+
+func TestPostgresRecoveryWithoutTheTrapFailsAtItsFirstUse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("backup", "--wal-method=stream")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	command := strings.TrimPrefix(f.formatRestoreCommand(""), restore.RestoreCommandPrefix)
+	f.writeFile("trapped", restore.RestoreCommandPrefix+strings.NewReplacer("%f", "$1", "%p", "$2").Replace(command))
+	for _, signalFile := range []string{"standby.signal", "recovery.signal"} {
+		f.copyDirectory("backup", signalFile, signalFile)
+		// A trap within a script does not cover the start of that script.
+		for _, line := range []string{command, "exec " + command, "true; " + command + " || exit $?", "sh ../trapped %f %p"} {
+			f.startServer(signalFile, "restore_command="+line).expectFailure("restore_command lacks the trap")
+		}
+	}
+	f.startServer("recovery.signal", "restore_command="+restore.RestoreCommandPrefix+"sh ../trapped %f %p").awaitWritable().expectOnlyCommits("1")
+}
+
+// The line stands for a wrapper that fails with the status that means the end of the WAL.
+func TestPostgresRecoveryDoesNotEndAtAFalseEndOfTheWAL(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	primary, _ := f.startPrimary()
@@ -168,8 +206,8 @@ func TestPostgresRecoveryWithoutTheTrapDoesNotEndAtOneFailedStart(t *testing.T) 
 	primary.execute("INSERT INTO commits VALUES (1)")
 	f.writeFile("restored/recovery.signal", "")
 	command := strings.TrimPrefix(f.formatRestoreCommand(""), restore.RestoreCommandPrefix)
-	failingSetting := "restore_command=case %f in *.history) " + command + ";; *) exit 2;; esac"
+	failingSetting := "restore_command=" + restore.RestoreCommandPrefix + "case %f in *.history) " + command + ";; *) exit 1;; esac"
 	f.startServer("restored", failingSetting).expectFailure("but the log reaches")
 	f.startServer("restored", failingSetting, "recovery_target_timeline=latest").expectFailure("but the log reaches")
-	f.startServer("restored", "restore_command="+command).awaitWritable().expectOnlyCommits("1")
+	f.startServer("restored", "restore_command="+f.formatRestoreCommand("")).awaitWritable().expectOnlyCommits("1")
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -135,9 +136,26 @@ func diagnoseDatabase(status *Status) (findings findingList) {
 func (p planner) describeDatabaseChange() {
 	if database := p.next.Database; database != nil {
 		p.addNote("each sync-eligible node must reach %s with sslmode %s, and have the password of %s in its own ~/.pgpass", strings.Join(database.Hosts, ", "), database.SSLMode, database.User)
+		if p.mayDropSource() {
+			p.addRisk("the log receives the WAL of %s, which may not be among these hosts; if it is not, its commits stop returning, "+
+				"and a server of another database (with another system ID) is refused in its place", p.status.Database.Server)
+		}
 	} else {
 		p.addRisk("the database's commits wait until `epochlog postgres receive` runs, and its slot %s retains WAL until you drop it", p.previous.Database.Slot)
 	}
+}
+
+// mayDropSource reports whether the change may end the stream of the embedded receiver for good. The status has
+// only the IP address of its server, so that may be any former host that has a name.
+func (p planner) mayDropSource() bool {
+	current, hosts := p.status.Database, p.next.Database.Hosts
+	if p.previous.Database == nil || current == nil || !current.IsEmbedded || slices.Contains(hosts, current.Server) {
+		return false
+	}
+	return slices.ContainsFunc(p.previous.Database.Hosts, func(former string) bool {
+		address, err := netip.ParseAddrPort(former)
+		return !slices.Contains(hosts, former) && (err != nil || address.String() == current.Server)
+	})
 }
 
 // assessDatabase waits until the database of a committed change is attached.

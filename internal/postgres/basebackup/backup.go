@@ -27,6 +27,8 @@ type Backup struct {
 	// ranges is the WAL that makes it consistent, oldest first.
 	ranges  []walformat.Span
 	Control []byte
+	// Start is what Control says of the recovery.
+	Start *datadir.RecoveryStart
 	// isFromStandby is true if a server in recovery was copied.
 	isFromStandby bool
 	// includedWAL covers as much of the last range as the backup's own pg_wal holds.
@@ -38,10 +40,6 @@ type Backup struct {
 type walDigest struct {
 	begin, paddingStart, end walformat.LSN
 	sum                      []byte
-}
-
-func (b *Backup) getSystemID() walformat.SystemID {
-	return walformat.SystemID(binary.NativeEndian.Uint64(b.Control))
 }
 
 func (b *Backup) getCheckpointLSN() walformat.LSN {
@@ -112,7 +110,11 @@ func verifyFiles(ctx context.Context, directory string, visit func(BackupFile, f
 		return nil, errors.New("it is incremental; name the full backup that it depends on, or the output of pg_combinebackup")
 	}
 	isFromStandby := bytes.Contains(v.label.Bytes(), []byte("\nBACKUP FROM: standby\n"))
-	return &Backup{ranges: listed.ranges, Control: v.control.Bytes(), isFromStandby: isFromStandby, includedWAL: v.includedWAL}, nil
+	start, err := datadir.ParseRecoveryStart(v.control.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	return &Backup{ranges: listed.ranges, Control: v.control.Bytes(), Start: start, isFromStandby: isFromStandby, includedWAL: v.includedWAL}, nil
 }
 
 // verifier compares files with a manifest, and keeps the two that describe the backup.

@@ -70,7 +70,7 @@ func waitForBackupEnd(ctx context.Context, logClient *client.Client, source logv
 		if err != nil {
 			return nil, err
 		}
-		if err := a.CheckSystemID(b.getSystemID()); err != nil {
+		if err := a.CheckSystemID(b.Start.SystemID); err != nil {
 			return nil, err
 		}
 		for _, part := range b.ranges {
@@ -90,16 +90,16 @@ func waitForBackupEnd(ctx context.Context, logClient *client.Client, source logv
 
 // CheckBackupOrigin refuses the backup of a copy that diverged from the timeline with the given history.
 func CheckBackupOrigin(ctx context.Context, a *logview.View, line walformat.History, b *Backup) error {
-	if err := CheckCheckpoint(ctx, a, line, b); err != nil || !b.isFromStandby {
+	if err := checkCheckpoint(ctx, a, line, b); err != nil || !b.isFromStandby {
 		return err
 	}
 	return checkIncludedWAL(ctx, a, line, b)
 }
 
-// CheckCheckpoint compares the checkpoint in the backup's pg_control with the
+// checkCheckpoint compares the checkpoint in the backup's pg_control with the
 // log's record at its LSN. A copy of the database, such as a test restore, has
 // the same system ID and may reuse timeline numbers, but not that record.
-func CheckCheckpoint(ctx context.Context, a *logview.View, line walformat.History, b *Backup) error {
+func checkCheckpoint(ctx context.Context, a *logview.View, line walformat.History, b *Backup) error {
 	lsn := b.getCheckpointLSN()
 	format, err := a.ReadFormat(ctx, line, lsn)
 	if err != nil {

@@ -16,8 +16,8 @@ const (
 	// and a copy of its record's data at these offsets.
 	ControlCheckpointLSNOffset = 32
 	ControlCheckpointOffset    = 40
-	// checkpointTimeOffset is that of the time within a checkpoint record's data.
-	checkpointTimeOffset = 64
+	// controlVersionOffset is that of pg_control_version, which no version moves.
+	controlVersionOffset = 8
 	// MinControlBytes covers the longest such copy.
 	MinControlBytes = ControlCheckpointOffset + walformat.MaxShortDataBytes
 )
@@ -35,18 +35,37 @@ func ReadRecoveryStart(directory string) (*RecoveryStart, error) {
 	control, err := os.ReadFile(filepath.Join(directory, ControlPath))
 	if err != nil {
 		return nil, IgnoreNotExist(err)
-	} else if len(control) < MinControlBytes {
-		return nil, fmt.Errorf("%s in %s has only %d bytes", ControlPath, directory, len(control))
 	}
-	return ParseRecoveryStart(control), nil
+	return ParseRecoveryStart(control)
 }
 
-// ParseRecoveryStart takes at least MinControlBytes of pg_control.
-func ParseRecoveryStart(control []byte) *RecoveryStart {
+// findCheckpointTimeOffset returns the offset of the time within a checkpoint record's data, for a pg_control_version.
+func findCheckpointTimeOffset(version uint32) (int, error) {
+	switch {
+	case version == 1300, version == 1700, version == 1800: // PostgreSQL 13 to 16, 17 and 18.
+		return 64, nil
+	case version >= 1902 && version < 2000: // PostgreSQL 19. The lower numbers are of its development.
+		return 72, nil
+	}
+	return 0, fmt.Errorf("%s has the unknown version %d, expected that of PostgreSQL 15 to 19; upgrade epochlog", ControlPath, version)
+}
+
+// ParseRecoveryStart takes the content of pg_control.
+func ParseRecoveryStart(control []byte) (*RecoveryStart, error) {
+	if len(control) < MinControlBytes {
+		return nil, fmt.Errorf("%s has only %d bytes", ControlPath, len(control))
+	}
+	timeOffset, err := findCheckpointTimeOffset(binary.NativeEndian.Uint32(control[controlVersionOffset:]))
+	if err != nil {
+		return nil, err
+	}
 	checkpoint := control[ControlCheckpointOffset:] // It starts with its redo LSN and its timeline.
 	return &RecoveryStart{
-		SystemID:       walformat.SystemID(binary.NativeEndian.Uint64(control)),
-		Position:       walformat.Position{LSN: walformat.LSN(binary.NativeEndian.Uint64(checkpoint)), Timeline: walformat.Timeline(binary.NativeEndian.Uint32(checkpoint[8:]))},
-		CheckpointTime: time.Unix(int64(binary.NativeEndian.Uint64(checkpoint[checkpointTimeOffset:])), 0),
-	}
+		SystemID: walformat.SystemID(binary.NativeEndian.Uint64(control)),
+		Position: walformat.Position{
+			LSN:      walformat.LSN(binary.NativeEndian.Uint64(checkpoint)),
+			Timeline: walformat.Timeline(binary.NativeEndian.Uint32(checkpoint[8:])),
+		},
+		CheckpointTime: time.Unix(int64(binary.NativeEndian.Uint64(checkpoint[timeOffset:])), 0),
+	}, nil
 }

@@ -12,31 +12,10 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
-const (
-	// minEqualSegments is how many segments without a commit count as evidence. An idle database can switch more than wal_keep_size retains.
-	minEqualSegments = 3
-)
+const adviceToRestore = "stop this server and restore a base backup from the log"
 
 // ErrUnproven means that a server's WAL neither matches the log's nor differs from it, as far as both still have it.
 var ErrUnproven = fmt.Errorf("%w: the server cannot prove that it has the log's WAL", walformat.ErrMismatch)
-
-// Evidence grades the signs that two pieces of WAL are from one server. Equal bytes alone are none,
-// since two servers write them if their records have the same lengths.
-type Evidence int
-
-const (
-	evidenceNone Evidence = iota
-	// evidenceComplete means that all WAL that the log retains is equal, although none of it is unique.
-	evidenceComplete
-	// EvidenceCheckpoint is an equal checkpoint, which two servers can write within one second.
-	EvidenceCheckpoint
-	// evidenceBackup is an equal checkpoint with the end of a base backup or with minEqualSegments, which is all that a restore of an idle database may have.
-	evidenceBackup
-	// evidenceCompleteCheckpoint is evidenceComplete with a checkpoint.
-	evidenceCompleteCheckpoint
-	// EvidenceUnique is an equal record that only one server can have written.
-	EvidenceUnique
-)
 
 // NewGapError reports that the server no longer has the WAL at position.
 func NewGapError(position walformat.Position, cause error) error {
@@ -73,25 +52,12 @@ func CheckContinuation(ctx context.Context, a *logview.View, source *pgserver.Se
 	return nil
 }
 
-// CheckIdentity fails unless found, the slot, the start time or the last replayed transaction rules out a copy that wrote other records of equal lengths.
-// No WAL would show the seam between two such servers, so not even AllowFork overrides it.
-// journal/postgres-timelines.md explains what counts as proof.
-func CheckIdentity(ctx context.Context, a *logview.View, log logview.ReceiverLog, source *pgserver.Server, shared walformat.Position, found Evidence, last logview.SourceState) error {
-	isProven := found == EvidenceUnique
-	if source.Flushed.Timeline > a.Last.Timeline {
-		// A promoted or restored server has no slot. If all of the log is equal, no backup precedes a difference.
-		isProven = isProven || found == evidenceBackup || !a.IsSuffix && (found == evidenceComplete || found == evidenceCompleteCheckpoint)
-	} else if !source.HasMovedFrom(last.Host) {
-		isProven = found >= evidenceCompleteCheckpoint
-	}
-	if isProven || hasConfirmed(source, shared) {
+// CheckIdentity decides on a server with which CompareWAL has found no unique record in common. It fails unless the slot,
+// the start time or the last replayed transaction rules out a copy that wrote other records of equal lengths.
+// No WAL would show the seam between two such servers, so not even AllowFork overrides it. See journal/postgres-lineage.md.
+func CheckIdentity(ctx context.Context, a *logview.View, source *pgserver.Server, shared walformat.Position, last logview.SourceState) error {
+	if hasConfirmed(source, shared.LSN) {
 		return nil
-	}
-	// A replica that only streams may never have had more than a checkpoint. After a fence, its promotion cannot be undone.
-	if found >= EvidenceCheckpoint && a.Fence.Timeline != 0 && source.Flushed.Timeline > a.Fence.Timeline {
-		if isMeant, err := source.IsMeantBy(ctx, log, a); isMeant || err != nil {
-			return err
-		}
 	}
 	if isSame, err := source.HasStartTime(ctx, last.StartedAt); isSame || err != nil && !pgserver.IsLoginRefused(err) {
 		return err
@@ -121,16 +87,14 @@ func hasReplayedLastTransaction(ctx context.Context, a *logview.View, source *pg
 	return endedAt.UnixMicro() == walformat.ParseInteger(replayedAt), nil
 }
 
-// hasConfirmed reports whether the slot shows that the server was accepted before, and retains all that it has not confirmed up to shared.
-func hasConfirmed(s *pgserver.Server, shared walformat.Position) bool {
-	return s.SlotStart != 0 && s.SlotStart <= shared.LSN
+// hasConfirmed reports whether the slot shows that the server was accepted before, and retains all that it has not confirmed up to end.
+func hasConfirmed(s *pgserver.Server, end walformat.LSN) bool {
+	return s.SlotStart != 0 && s.SlotStart <= end
 }
 
-// CompareWAL compares the WAL backward from shared, and fails at a difference. It stops at a record
-// that no two servers write alike, or where either side has no more.
-func CompareWAL(ctx context.Context, a *logview.View, source *pgserver.Server, shared walformat.Position) (found Evidence, err error) {
-	var comparedBytes walformat.LSN
-	var hasBackupEnd bool
+// CompareWAL compares the WAL backward from shared, and fails at a difference. It returns the LSN of an equal record that no two
+// servers write alike, or 0 if either side has none. Other equal WAL proves nothing, however long: two servers write it after rows of equal lengths.
+func CompareWAL(ctx context.Context, a *logview.View, source *pgserver.Server, shared walformat.Position) (uniqueLSN walformat.LSN, _ error) {
 	for to, windowBytes := shared.LSN, walformat.LSN(logview.MinComparedBytes); to > 0; windowBytes = min(4*windowBytes, logview.MaxComparedBytes) {
 		from := max(a.GetSegmentStart(to-1), (to-1)&^(windowBytes-1))
 		if last := (walformat.Position{Timeline: source.History.FindOwner(to - 1).Timeline, LSN: to - 1}); a.IsInFirstSection(last) {
@@ -142,7 +106,7 @@ func CompareWAL(ctx context.Context, a *logview.View, source *pgserver.Server, s
 		if errors.Is(err, logview.ErrReleasedWAL) || errors.Is(err, logview.ErrMissingWAL) {
 			break
 		} else if err != nil {
-			return evidenceNone, logview.LogError{Err: err}
+			return 0, logview.LogError{Err: err}
 		}
 		// Padding proves nothing, and may differ: a standby that is promoted before it has received all of it keeps a recycled file's content.
 		if stored, to = source.TrimPadding(from, stored), from; len(stored) == 0 {
@@ -150,34 +114,22 @@ func CompareWAL(ctx context.Context, a *logview.View, source *pgserver.Server, s
 		}
 		sent, err := source.ReadWAL(ctx, from, from+walformat.LSN(len(stored)))
 		switch {
-		case pgserver.HasSQLState(err, pgserver.StateUndefinedFile) && found == EvidenceCheckpoint && (hasBackupEnd || shared.LSN >= a.GetSegmentStart(from)+(1+minEqualSegments)*a.SegmentBytes):
-			return evidenceBackup, nil
 		case pgserver.HasSQLState(err, pgserver.StateUndefinedFile):
-			return found, nil
+			return 0, nil
 		case err != nil:
-			return evidenceNone, err
+			return 0, err
 		case !bytes.Equal(stored, sent):
-			return evidenceNone, newDivergenceError(shared)
+			return 0, newDivergenceError(shared)
 		}
 		for record := range source.ListRecords(from, stored) {
 			if record.RecordType.IsUnique() {
-				return EvidenceUnique, nil
-			}
-			switch record.RecordType {
-			case walformat.TypeShutdownCheckpoint, walformat.TypeOnlineCheckpoint:
-				found = EvidenceCheckpoint
-			case walformat.TypeBackupEnd:
-				hasBackupEnd = true
+				return record.LSN, nil
 			}
 		}
-		if comparedBytes += walformat.LSN(len(stored)); comparedBytes >= logview.MaxComparedBytes {
-			return EvidenceUnique, nil // A bulk load must not delay a failover by all of its WAL.
+		// The slot proves all that precedes it, so a bulk load does not delay a failover of the log by all of its WAL.
+		if shared.LSN-from >= logview.MaxComparedBytes && from <= source.SlotStart {
+			break
 		}
 	}
-	if found == EvidenceCheckpoint {
-		found = evidenceCompleteCheckpoint
-	} else if comparedBytes > 0 {
-		found = evidenceComplete
-	}
-	return found, nil
+	return 0, nil
 }

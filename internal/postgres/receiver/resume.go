@@ -19,6 +19,7 @@ var (
 // planStart returns the cursor for an empty log: the first byte of the oldest
 // segment that the slot retains.
 func planStart(endOffset client.Offset, source *pgserver.Server) logview.Cursor {
+	source.UniqueLSN = 0
 	return lineage.NewCursor(source, source.GetSegmentStart(cmp.Or(source.SlotStart, source.Flushed.LSN)), endOffset)
 }
 
@@ -35,18 +36,17 @@ func (r *receiver) planResume(ctx context.Context, a *logview.View, source *pgse
 	if err == nil {
 		err = source.ReadSlot(ctx, quoteSlot(r.options.Slot))
 	}
-	var found lineage.Evidence
 	if err == nil {
-		found, err = lineage.CompareWAL(ctx, a, source, shared)
+		source.UniqueLSN, err = lineage.CompareWAL(ctx, a, source, shared)
 	}
-	if err == nil && (found < lineage.EvidenceCheckpoint || found < lineage.EvidenceUnique && source.SlotStart > shared.LSN) {
+	if err == nil && source.UniqueLSN == 0 {
 		err = lineage.CheckContinuation(ctx, a, source, shared)
 	}
 	if err == nil {
 		err = r.checkSuccession(ctx, a, source, last.Host)
 	}
-	if err == nil {
-		err = lineage.CheckIdentity(ctx, a, r.log, source, shared, found, last)
+	if err == nil && source.UniqueLSN == 0 {
+		err = lineage.CheckIdentity(ctx, a, source, shared, last)
 	}
 	if err != nil {
 		return logview.Cursor{}, err

@@ -18,6 +18,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
+	"github.com/epochlog/epochlog/internal/postgres/lineage"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
@@ -57,6 +58,7 @@ type stream struct {
 	buffer   []byte
 	reports  *reporter
 	shared   *sharedState
+	markers  *lineage.MarkerWriter
 	// scanner finds the changes of the catalog. Those before minChangeLSN precede the database's first check.
 	scanner      walformat.ChangeScanner
 	minChangeLSN walformat.LSN
@@ -85,6 +87,7 @@ type stream struct {
 // streamWAL returns nil when the server has sent all WAL up to the cursor's limit, or stops. After a
 // logError, source.conn is open again if the server has confirmed the end of the stream.
 func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start logview.Cursor, shared *sharedState) error {
+	markers := lineage.NewMarkerWriter(source, start.Next.LSN)
 	// A PgConn cannot read and write concurrently, but its socket can.
 	hijacked, err := source.Conn.Hijack()
 	if err != nil {
@@ -95,7 +98,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 	s := &stream{
 		Cursor: start, conn: hijacked.Conn, frontend: hijacked.Frontend, pipeline: r.log.NewPipeline(ctx, getSocket(hijacked.Conn)),
 		reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel, input: source.Host.Input,
-		shared: shared, scanner: walformat.ChangeScanner{Format: source.Format},
+		shared: shared, markers: markers, scanner: walformat.ChangeScanner{Format: source.Format},
 	}
 	if s.HasPrefix {
 		s.reportSaved(s.Next.LSN, false)
@@ -104,6 +107,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 	}
 	s.nextOffset.Store(uint64(s.Offset))
 	var watchers sync.WaitGroup
+	watchers.Go(func() { markers.Run(ctx, pgserver.CheckNamePrefix+r.options.ApplicationName, r.options.Logger) })
 	watchers.Go(func() { s.reportPeriodically(ctx, r.stallTimeout) })
 	watchers.Go(func() { s.watchLogEnd(ctx, r.log, r.stallTimeout) })
 	watchers.Go(func() { s.storeStates(ctx) })
@@ -203,6 +207,7 @@ func (s *stream) handleCopyData(data []byte) error {
 			return err
 		}
 		s.reports.serverLSN.Store(uint64(message.ServerWALEnd))
+		defer s.markers.NoteWAL(message.WALStart, message.WALData) // Commits wait for the append.
 		return s.appendWAL(message.WALStart, message.WALData)
 	case len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
 		// The next report answers it. A stopping walsender repeats its request

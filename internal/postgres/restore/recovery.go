@@ -218,7 +218,7 @@ func (o *RecoveryOptions) checkOrigin(ctx context.Context, logClient *client.Cli
 // checkTarget refuses a target before the backup's checkpoint. PostgreSQL would stop at its first chance, and open with
 // later rows. It refuses by itself a target between that checkpoint and the backup's end.
 func (o *RecoveryOptions) checkTarget(ctx context.Context, a *logview.View, b *basebackup.Backup) error {
-	start := datadir.ParseRecoveryStart(b.Control)
+	start := b.Start
 	if o.TargetLSN != 0 && o.TargetLSN <= start.LSN {
 		return fmt.Errorf("--target-lsn %s is before the backup, which has the WAL up to %s applied; use an older backup", o.TargetLSN, start.LSN)
 	} else if o.TargetTime.IsZero() || !mayFollow(start, o.TargetTime) {

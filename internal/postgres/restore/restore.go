@@ -22,10 +22,6 @@ var errOwnSegment = fmt.Errorf("already in pg_wal, and its rest is %w", logview.
 
 const compareBlockBytes = 256 << 10
 
-// RestoreCommandPrefix precedes restore-wal in a restore_command. PostgreSQL takes any status up to 125 for the end of the
-// WAL, and without memory or a free PID, the Go runtime or the shell exits with 2 before any code of the command has run.
-const RestoreCommandPrefix = "trap 'test $? -le 1 || exit 200' EXIT; "
-
 // Options configures Restore.
 type Options struct {
 	logview.Source
@@ -48,6 +44,9 @@ type Options struct {
 // Restore writes the WAL segment or timeline history file with the given name
 // to path. The unwritten rest of a timeline's last segment is zeros.
 func Restore(ctx context.Context, logClient *client.Client, options Options, name, path string) error {
+	if err := checkTrap(options.DataDirectory); err != nil {
+		return err
+	}
 	parsed, err := walformat.ParseFileName(name)
 	if err != nil {
 		return err
@@ -93,12 +92,6 @@ func restoreFile(ctx context.Context, logClient *client.Client, options Options,
 	// PostgreSQL refuses to open before its target, and reads ahead of it. So such a recovery gets whatever can be read.
 	isTargeted := datadir.IsArchiveRecovery(directory) && hasRecoveryTarget(directory)
 	err := fetchFile(ctx, options, parsed, path, isTargeted, openArchive)
-	if parsed.IsSegment && datadir.IsRecovering(directory) && (err == nil || errors.Is(err, errOwnSegment)) {
-		// The recovery needs none of that WAL, and a log that was trimmed to the backup has none.
-		if err := restoreProofSegments(ctx, directory, openArchive); err != nil && !errors.Is(err, logview.ErrReleasedWAL) {
-			options.Report("The WAL before the backup was not restored, so without a later commit this server may be refused with `cannot prove`: %v", err)
-		}
-	}
 	if !parsed.IsSegment || !datadir.IsArchiveRecovery(directory) {
 		return err
 	}

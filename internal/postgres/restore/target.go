@@ -101,23 +101,26 @@ func checkInheritedTarget(ctx context.Context, directory string, openArchive fun
 		if entry.Path == "" {
 			continue
 		}
-		isInherited, isKnown, err := isInherited(ctx, settings, directory, entry, walformat.Timeline(timeline), label, openArchive)
-		if err == nil && !isInherited {
-			err = checkTargetFollowsBackup(ctx, settings, directory, entry, isKnown, openArchive)
+		origin, err := findOrigin(ctx, settings, directory, entry, walformat.Timeline(timeline), label, openArchive)
+		if err == nil && origin != originInherited {
+			err = checkTargetFollowsBackup(ctx, settings, directory, entry, origin == originNew, openArchive)
 		}
-		if err != nil {
+		const advice = "remove that line, or use `epochlog postgres restore`; if it is intended, pass it on the server's command line"
+		switch line := fmt.Sprintf("%s = '%s' in %s", entry.Name, entry.Value, entry.Path); {
+		case err != nil:
 			return err
-		} else if isInherited {
-			return misconfigurationError{fmt.Errorf("%s = '%s' in %s is left from before this backup, and would end the recovery without the later commits; "+
-				"remove that line, or use `epochlog postgres restore`; if it is intended, pass it on the server's command line", entry.Name, entry.Value, entry.Path)}
+		case origin == originInherited:
+			return misconfigurationError{fmt.Errorf("%s is left from before this backup, and would end the recovery without the later commits; %s", line, advice)}
+		case origin == originUnknown:
+			return misconfigurationError{fmt.Errorf("%s may be left from before this backup, since neither backup_manifest nor the log "+
+				"has the targets with which the database ran; %s", line, advice)}
 		}
 	}
 	return nil
 }
 
 // checkTargetFollowsBackup refuses a time or an LSN before the backup's checkpoint, at which PostgreSQL would
-// stop at its first chance. That covers an inherited one of which neither the files nor the log tell.
-// isNew is true if they show that it is not inherited.
+// stop at its first chance. isNew is true if the files or the log show that it is not inherited.
 func checkTargetFollowsBackup(ctx context.Context, c datadir.Configuration, directory string, entry datadir.ConfigurationEntry, isNew bool, openArchive func() (*logview.View, error)) error {
 	start, err := datadir.ReadRecoveryStart(directory)
 	if start == nil {
@@ -173,32 +176,48 @@ func isOlderThanBackup(c datadir.Configuration, directory, path string, label []
 	return !info.ModTime().After(startedAt)
 }
 
-// isInherited judges an entry for a backup of timeline by the manifest, by the age of its file, or else by the
+// targetOrigin says whether a setting came with the backup.
+type targetOrigin int
+
+const (
+	originUnknown targetOrigin = iota
+	originInherited
+	// originNew also stands for a setting that changes nothing.
+	originNew
+)
+
+// findOrigin judges an entry for a backup of timeline by the manifest, by the age of its file, or else by the
 // log's state of the server and the history of that timeline. A recovery_target_timeline counts only if the log has a later one.
-func isInherited(ctx context.Context, c datadir.Configuration, directory string, entry datadir.ConfigurationEntry, timeline walformat.Timeline, label []byte, openArchive func() (*logview.View, error)) (isInherited, isKnown bool, _ error) {
-	isInherited, isKnown = findInManifest(directory, entry)
-	// Any other old file may have been prepared for recoveries, so the log's state has priority over its age.
-	isOld := !isKnown && isOlderThanBackup(c, directory, entry.Path, label)
-	if isOld && (datadir.IsSameFile(entry.Path, filepath.Join(directory, datadir.ConfigurationName)) || filepath.Base(entry.Path) == datadir.AutoConfigurationName) {
-		isInherited, isKnown = true, true
+func findOrigin(ctx context.Context, c datadir.Configuration, directory string, entry datadir.ConfigurationEntry,
+	timeline walformat.Timeline, label []byte, openArchive func() (*logview.View, error),
+) (targetOrigin, error) {
+	isInherited, isKnown := findInManifest(directory, entry)
+	if isKnown && !isInherited {
+		return originNew, nil
 	}
-	if isKnown && (!isInherited || entry.Name != targetTimelineName) {
-		return isInherited, true, nil
+	// Any other old file may have been prepared for recoveries.
+	isOwnFile := datadir.IsSameFile(entry.Path, filepath.Join(directory, datadir.ConfigurationName)) ||
+		filepath.Base(entry.Path) == datadir.AutoConfigurationName
+	isInherited = isInherited || isOwnFile && isOlderThanBackup(c, directory, entry.Path, label)
+	if isInherited && entry.Name != targetTimelineName {
+		return originInherited, nil
 	}
 	a, err := openArchive()
 	if err != nil || entry.Name == targetTimelineName && a.Last.Timeline <= timeline {
-		return false, false, err
+		return originNew, err
 	}
 	history, err := a.GetHistoryFile(ctx, timeline)
 	if err != nil && !errors.Is(err, logview.ErrNotFound) {
-		return false, false, err
-	}
-	if isInherited || wasUsedBefore(c, entry, history) {
-		return true, true, nil
+		return originUnknown, err
 	}
 	state, err := a.FindSourceState(ctx, walformat.Position{Timeline: timeline, LSN: a.RecoveryStart})
-	isKnown = state.Host != "" && !state.IsUnverified
-	return slices.Contains(state.Targets, entry.Name+"="+entry.Value) || isOld && !isKnown, isKnown, err
+	switch {
+	case isInherited || wasUsedBefore(c, entry, history) || slices.Contains(state.Targets, entry.Name+"="+entry.Value):
+		return originInherited, nil
+	case state.StartedAt == "" || state.IsUnverified: // A check reads StartedAt and Targets together.
+		return originUnknown, err
+	}
+	return originNew, nil
 }
 
 // findInManifest tells whether the backup had the entry's line. That is known if the

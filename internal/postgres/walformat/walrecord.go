@@ -48,7 +48,6 @@ const (
 	TypeShutdownCheckpoint recordType = 0x0000
 	TypeOnlineCheckpoint   recordType = 0x0010
 	TypeSwitch             recordType = 0x0040
-	TypeBackupEnd          recordType = 0x0050
 	TypeEndOfRecovery      recordType = 0x0090
 	typeCommit             recordType = 0x0100
 	// typeCommitWithInfo has XLOG_XACT_HAS_INFO set.
@@ -64,7 +63,11 @@ const (
 
 // IsUnique reports whether the record holds the time in microseconds, so that no two servers write it alike.
 func (t recordType) IsUnique() bool {
-	return t == typeCommit || t == typeCommitWithInfo || t == TypeEndOfRecovery
+	switch t {
+	case typeCommit, typeCommitWithInfo, typeCommitPrepared, typePrepare, typeAbort, typeAbortWithInfo, typeAbortPrepared, TypeEndOfRecovery:
+		return true
+	}
+	return false
 }
 
 // RecordHeader is the start of a WAL record.
@@ -239,6 +242,22 @@ func (f Format) ListRecords(begin LSN, wal []byte) iter.Seq[RecordHeader] {
 				lsn = f.GetNextRecordLSN(lsn, record.Length)
 			}
 		}
+	}
+}
+
+// ListMessageRecords is ListRecords from begin on, which starts a page or a record, as a walsender's message does.
+func (f Format) ListMessageRecords(begin LSN, wal []byte) iter.Seq[RecordHeader] {
+	return func(yield func(RecordHeader) bool) {
+		for lsn := begin; lsn < f.GetNextPage(begin); {
+			record, isValid := f.ParseRecord(begin, wal, lsn)
+			if !isValid {
+				break
+			} else if !yield(record) {
+				return
+			}
+			lsn = f.GetNextRecordLSN(lsn, record.Length)
+		}
+		f.ListRecords(begin, wal)(yield)
 	}
 }
 
