@@ -239,3 +239,34 @@ func TestPostgresRestoreCommandNeedsNoConfigurationInTheBackup(t *testing.T) {
 	restored.execute("COMMIT PREPARED 'pending'")
 	restored.expectOnlyCommits("1")
 }
+
+// The layout is Debian's. The restore must neither override the operator's file, nor leave the database without that setting.
+func TestPostgresRestoreAddsWALKeepSizeOnlyIfTheDatabaseHadNone(t *testing.T) {
+	t.Parallel()
+	for configured, expected := range map[string]string{"8GB": "8GB", "0": "1GB"} {
+		t.Run(configured, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			f.initDatabase("primary", smallSegments)
+			f.writeFile("primary/postgresql.conf", "wal_keep_size = "+configured+"\n")
+			require.NoError(t, os.Rename(f.getPath("primary", "postgresql.conf"), f.getPath("external.conf")))
+			configuration := "config_file=" + f.getPath("external.conf")
+			primary := f.startServer("primary", configuration, synchronousSetting).awaitWritable()
+			receiver := f.startReceiver(primary)
+			f.awaitVerifiedState(primary)
+			primary.takeBackup("backup")
+			primary.execute("CREATE TABLE commits ()", "SELECT pg_switch_wal()")
+			primary.awaitSavedWAL()
+			primary.stop(syscall.SIGQUIT)
+			receiver.stop(syscall.SIGTERM)
+			if status, stdout, stderr := f.runRestore("backup", "restored"); status != 0 {
+				t.Fatalf("status %d: %s%s", status, stdout, stderr)
+			}
+			restored := f.startServer("restored", configuration).awaitWritable()
+			restored.expectValue("SHOW wal_keep_size", expected)
+			if receiver, cause := f.offerServer(restored); receiver == nil {
+				t.Fatalf("the log refused the restore: %s", cause)
+			}
+		})
+	}
+}

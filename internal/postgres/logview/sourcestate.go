@@ -70,6 +70,8 @@ type SourceState struct {
 	Changes []walformat.CatalogChange `json:"changes,omitempty"`
 	// Targets holds NAME=VALUE for each recovery target among the server's settings, which its backups inherit.
 	Targets []string `json:"targets,omitempty"`
+	// WALKeepSize is the server's wal_keep_size, for the restore of a backup that lacks its configuration file.
+	WALKeepSize string `json:"wal_keep_size,omitempty"`
 }
 
 // EncodeJSON returns the payload of the record that stores s.

@@ -54,17 +54,20 @@ var (
 
 // Settings are the server's parameters that a reload can change.
 type Settings struct {
-	StandbyNames, SynchronousCommit string
+	StandbyNames, SynchronousCommit, WALKeepSize string
 	// ServerTimeout is wal_sender_timeout, which the receiver applies to the server in turn.
 	ServerTimeout time.Duration
 }
 
-// ReadSettings reads the settings that decide whether commits wait.
+// ReadSettings reads the settings that decide whether commits wait, and wal_keep_size.
 func (s *Server) ReadSettings(ctx context.Context) (current Settings, err error) {
 	if current.StandbyNames, err = s.showSetting(ctx, "synchronous_standby_names"); err != nil {
 		return current, err
 	}
 	if current.SynchronousCommit, err = s.showSetting(ctx, "synchronous_commit"); err != nil {
+		return current, err
+	}
+	if current.WALKeepSize, err = s.showSetting(ctx, "wal_keep_size"); err != nil {
 		return current, err
 	}
 	timeout, err := s.showSetting(ctx, "wal_sender_timeout")

@@ -224,7 +224,7 @@ func (w *settingsWatcher) readServer(ctx context.Context, isStreaming bool) erro
 	if err != nil {
 		return err
 	}
-	w.current = current
+	w.current, w.state.WALKeepSize = current, current.WALKeepSize
 	isAsync := w.correction.NoteSettings(current, w.options.ApplicationName)
 	w.unsaved.NoteExceptions(current.ListExceptions(w.options.ApplicationName))
 	source, err := pgserver.ConnectSQL(ctx, w.host)

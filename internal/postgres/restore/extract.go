@@ -18,8 +18,6 @@ import (
 const (
 	// tablespaceDirectory, in a restored data directory, holds the tablespaces that are not restored elsewhere.
 	tablespaceDirectory = "tablespaces"
-	// keptWALSetting keeps the first WAL of the new timeline until the receiver has made its slot.
-	keptWALSetting = "wal_keep_size = '1GB'\n"
 )
 
 var (
@@ -170,15 +168,7 @@ func removeInheritedSettings(directory string) error {
 			return err
 		}
 	}
-	if strings.Trim(settings.Find("wal_keep_size").Value, "0 kMGTB") != "" {
-		return nil
-	}
-	path := filepath.Join(directory, datadir.AutoConfigurationName)
-	content, err := os.ReadFile(path)
-	if err = datadir.IgnoreNotExist(err); err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(content, "\n"+keptWALSetting...), 0o600)
+	return nil
 }
 
 // isWithin takes results of resolvePath. A directory is within itself.

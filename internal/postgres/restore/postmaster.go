@@ -73,6 +73,7 @@ func (p *postmaster) writeConfiguration(ctx context.Context, temporaryDirectory 
 		return nil, fmt.Errorf("pg_controldata: %w", err)
 	}
 	var content strings.Builder
+	fmt.Fprintln(&content, keptWALSetting)
 	for _, match := range controlSettingPattern.FindAllStringSubmatch(string(control), -1) {
 		fmt.Fprintf(&content, "%s = %s\n", controlSettingNames.Replace(match[1]), match[2])
 	}

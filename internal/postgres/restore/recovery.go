@@ -175,8 +175,15 @@ func (o *RecoveryOptions) prepareCopy(ctx context.Context, logClient *client.Cli
 	}
 	o.Report("Copying %s to %s.", o.BackupDirectory, output.directory)
 	b, err := output.extractBackup(ctx, o.BackupDirectory)
+	var a *logview.View
 	if err == nil {
-		err = o.checkOrigin(ctx, logClient, b)
+		a, err = openDatabaseArchive(ctx, logClient, &o.Options)
+	}
+	if err == nil {
+		err = o.checkOrigin(ctx, a, b)
+	}
+	if err == nil {
+		err = o.ensureKeptWAL(ctx, a)
 	}
 	if err != nil {
 		return errors.Join(err, clearDirectories(roots))
@@ -186,11 +193,8 @@ func (o *RecoveryOptions) prepareCopy(ctx context.Context, logClient *client.Cli
 
 // checkOrigin refuses the backup of another database, or of a copy. PostgreSQL would replay the log
 // over a copy's files, if both have a checkpoint at the same position.
-func (o *RecoveryOptions) checkOrigin(ctx context.Context, logClient *client.Client, b *basebackup.Backup) error {
-	a, err := openDatabaseArchive(ctx, logClient, &o.Options)
-	if err != nil {
-		return err
-	} else if err := b.CheckVerifiable(); err != nil && !o.AllowUnverifiedBackup {
+func (o *RecoveryOptions) checkOrigin(ctx context.Context, a *logview.View, b *basebackup.Backup) error {
+	if err := b.CheckVerifiable(); err != nil && !o.AllowUnverifiedBackup {
 		return fmt.Errorf("%w; if that standby has never followed a copy of the database, pass --allow-unverified-backup", err)
 	} else if a.IsCutOff && !o.hasTarget() {
 		return fmt.Errorf("WAL at %s: %w", a.Last.GetEnd(), errCutOff)
