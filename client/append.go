@@ -17,25 +17,25 @@ const refusalGrace = 1500 * time.Millisecond
 
 // waiter blocks a caller until its append is admitted or has an outcome.
 type waiter struct {
-	stream producer.Stream
-	offset Offset
-	done   chan error
+	stream  producer.Stream
+	outcome producer.Outcome
+	done    chan error
 	// The callbacks are made once, so that an append allocates nothing.
-	complete        producer.Callback
+	complete        producer.OutcomeCallback
 	reportAdmission func(error)
 	reportRefusal   func(error)
 }
 
 var waiterPool = sync.Pool{New: func() any {
 	w := &waiter{done: make(chan error, 1)}
-	w.complete = func(offset Offset, err error) {
-		w.offset = offset
-		w.done <- err
+	w.complete = func(outcome producer.Outcome) {
+		w.outcome = outcome
+		w.done <- outcome.Err
 	}
 	w.reportAdmission = func(err error) { w.done <- err }
 	w.reportRefusal = func(err error) {
 		if err != nil {
-			w.complete(0, err)
+			w.complete(producer.Outcome{Err: err})
 		}
 	}
 	return w
@@ -48,46 +48,67 @@ var waiterPool = sync.Pool{New: func() any {
 // [ErrRefused] or [ErrUnknown]. If the primary is refusing writes at that
 // moment, Append waits up to 1.5 s longer for the answer that proves a refusal.
 func (c *Client) Append(ctx context.Context, records ...[]byte) (Offset, error) {
-	return c.appendAndWait(ctx, wire.AnyOffset, records)
+	outcome := c.appendAndWait(ctx, wire.NoCondition(), records)
+	return outcome.Offset, outcome.Err
+}
+
+// AppendWithCursor is like Append, but returns the Cursor of the last record.
+func (c *Client) AppendWithCursor(ctx context.Context, records ...[]byte) (Cursor, error) {
+	outcome := c.appendAndWait(ctx, wire.NoCondition(), records)
+	return c.getCursor(outcome), outcome.Err
+}
+
+// AppendAfter is like AppendWithCursor, but stores the records only if the log ends with the record of last. The zero
+// Cursor requires an empty log. The error matches [ErrConflict] if the log ends at another offset, and [ErrDiverged]
+// if it ends there with another record.
+func (c *Client) AppendAfter(ctx context.Context, last Cursor, records ...[]byte) (Cursor, error) {
+	if err := last.Validate(); err != nil {
+		return Cursor{}, producer.Refuse(err)
+	}
+	outcome := c.appendAndWait(ctx, wire.RequireLast(last), records)
+	return c.getCursor(outcome), outcome.Err
 }
 
 // AppendAt is like Append, but stores the records only if the first one gets
 // expectedOffset. Otherwise the error matches [ErrConflict].
+//
+// Prefer AppendAfter. Once a failover with data loss may have reused the offset before expectedOffset, AppendAt
+// fails with [ErrDiverged], unless this Client appended that record or an operator has run `epochlog trust-offsets`.
 func (c *Client) AppendAt(ctx context.Context, expectedOffset Offset, records ...[]byte) (Offset, error) {
-	return c.appendAndWait(ctx, makeConditional(expectedOffset), records)
+	outcome := c.appendAndWait(ctx, wire.RequireOffset(expectedOffset), records)
+	return outcome.Offset, outcome.Err
 }
 
-// makeConditional keeps an offset from reading as wire.AnyOffset.
-func makeConditional(expectedOffset Offset) Offset { return min(expectedOffset, wire.AnyOffset-1) }
-
 // appendAndWait wakes its caller once, even if the append waits for buffer space.
-func (c *Client) appendAndWait(ctx context.Context, expectedOffset Offset, records [][]byte) (Offset, error) {
+func (c *Client) appendAndWait(ctx context.Context, condition wire.Condition, records [][]byte) producer.Outcome {
 	w, _ := waiterPool.Get().(*waiter)
 	c.mutex.Lock()
-	mustWait, err := c.submitAppend(ctx, &w.stream, expectedOffset, records, w.complete)
+	mustWait, err := c.submitAppend(ctx, &w.stream, condition, records, w.complete)
 	if mustWait {
-		c.session.Producer.Enqueue(&w.stream, expectedOffset, records, w.complete, w.reportRefusal)
+		c.session.Producer.Enqueue(&w.stream, condition, records, w.complete, w.reportRefusal)
 	}
 	if c.unlock(); err != nil {
-		return 0, err
+		return producer.Outcome{Err: err}
 	}
 	select {
-	case err = <-w.done:
+	case <-w.done:
 	case <-ctx.Done():
 		c.cancelStream(ctx, &w.stream)
-		err = <-w.done
-		return w.offset, err
+		<-w.done
+		return w.outcome
 	}
-	offset := w.offset
-	if err == nil {
+	outcome := w.outcome
+	if outcome.Err == nil {
 		waiterPool.Put(w)
 	}
-	return offset, err
+	return outcome
 }
 
 // submitAppend queues an append, refuses it, or reports that it must wait for
 // buffer space. The caller holds the mutex.
-func (c *Client) submitAppend(ctx context.Context, stream *producer.Stream, expectedOffset Offset, records [][]byte, done producer.Callback) (mustWait bool, err error) {
+func (c *Client) submitAppend(
+	ctx context.Context, stream *producer.Stream, condition wire.Condition, records [][]byte, done producer.Callback,
+) (mustWait bool, err error) {
 	appends := c.session.Producer
 	if err := c.checkOpen(ctx); err != nil {
 		return false, err
@@ -95,7 +116,7 @@ func (c *Client) submitAppend(ctx context.Context, stream *producer.Stream, expe
 		return true, nil
 	}
 	wasIdle := appends.IsIdle()
-	if err = appends.Submit(stream, expectedOffset, records, done); wasIdle && err == nil {
+	if err = appends.Submit(stream, condition, records, done); wasIdle && err == nil {
 		c.session.BeginDemand()
 	}
 	return false, err

@@ -38,7 +38,7 @@ func (c *Client) deliverCallbacks() {
 			hookCall()
 		}
 		for _, completion := range completions {
-			completion.Done(completion.Offset, completion.Err)
+			completion.Done.Complete(completion.Outcome)
 		}
 		clear(completions)
 		c.mutex.Lock()

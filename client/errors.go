@@ -49,7 +49,8 @@ var (
 	// ErrRemoved means that the node is no longer a member of the cluster.
 	ErrRemoved error = wire.NewError(wire.CodeRemoved, "the node is not a member")
 	// ErrDiverged means that a failover with data loss replaced records that
-	// the Reader had already returned, or the one in ReadOptions.After.
+	// the Reader had already returned, or the one in ReadOptions.After. For a conditional
+	// append, it replaced the record of the cursor, or may have reused a bare offset.
 	ErrDiverged error = wire.NewError(wire.CodeDiverged, "the log diverged")
 )
 

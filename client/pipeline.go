@@ -16,12 +16,14 @@ type Pipeline struct {
 	ctx          context.Context //nolint:containedctx // One context for all appends costs nothing for each.
 	stopWatching func() bool
 	stream       producer.Stream
+	// next is the condition of the next append that has none of its own. The Client's mutex guards it.
+	next wire.Condition
 }
 
 // NewPipeline returns a Pipeline whose appends are retried until ctx ends, as
 // in [Client.Append]. The caller must close it.
 func (c *Client) NewPipeline(ctx context.Context) *Pipeline {
-	p := &Pipeline{client: c, ctx: ctx, stream: producer.Stream{Ordered: true}}
+	p := &Pipeline{client: c, ctx: ctx, stream: producer.Stream{Ordered: true}, next: wire.NoCondition()}
 	p.stopWatching = context.AfterFunc(ctx, func() { c.cancelStream(ctx, &p.stream) })
 	return p
 }
@@ -37,26 +39,61 @@ func (c *Client) NewPipeline(ctx context.Context) *Pipeline {
 // If it returns an error, which matches [ErrRefused], done is not called and
 // the Pipeline accepts no further append.
 func (p *Pipeline) Append(done func(Offset, error), records ...[]byte) error {
-	return p.submit(wire.AnyOffset, done, records)
+	return p.submit(wire.NoCondition(), producer.OffsetCallback(done), records)
+}
+
+// AppendWithCursor is like Append, but done receives the Cursor of the last record.
+func (p *Pipeline) AppendWithCursor(done func(Cursor, error), records ...[]byte) error {
+	return p.submit(wire.NoCondition(), p.newCursorCallback(done), records)
 }
 
 // AppendAt is like Append, with the condition of [Client.AppendAt].
 func (p *Pipeline) AppendAt(expectedOffset Offset, done func(Offset, error), records ...[]byte) error {
-	return p.submit(makeConditional(expectedOffset), done, records)
+	return p.submit(wire.RequireOffset(expectedOffset), producer.OffsetCallback(done), records)
 }
 
-// AppendPayload serves `epochlog append --atomic`, whose records may be too many for a slice.
-// A nil expectedOffset sets no condition. Applications have no use for it.
-func (p *Pipeline) AppendPayload(expectedOffset *Offset, done func(Offset, error), payload record.Payload) error {
-	c, condition := p.client, wire.AnyOffset
-	if expectedOffset != nil {
-		condition = makeConditional(*expectedOffset)
+// StartAfter gives the next append the condition of [Client.AppendAfter], and requires each later one to directly follow
+// its predecessor. If last is invalid, those appends are refused.
+func (p *Pipeline) StartAfter(last Cursor) {
+	p.client.mutex.Lock()
+	defer p.client.unlock()
+	p.next = wire.RequireLast(last)
+	if err := last.Validate(); err != nil {
+		p.client.session.Producer.CloseStream(&p.stream, err)
 	}
+}
+
+// StartAt is like StartAfter, with the condition of [Client.AppendAt].
+func (p *Pipeline) StartAt(expectedOffset Offset) {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	p.next = wire.RequireOffset(expectedOffset)
+}
+
+// takeCondition returns the condition of an append of recordCount records. The caller holds the Client's mutex.
+func (p *Pipeline) takeCondition(own wire.Condition, recordCount int) wire.Condition {
+	if p.next == wire.NoCondition() {
+		return own
+	}
+	if own == wire.NoCondition() || own.ExpectedOffset == p.next.ExpectedOffset {
+		own = p.next
+	}
+	p.next = wire.RequireOffset(own.ExpectedOffset + min(Offset(recordCount), wire.AnyOffset-own.ExpectedOffset))
+	return own
+}
+
+func (p *Pipeline) newCursorCallback(done func(Cursor, error)) producer.OutcomeCallback {
+	return func(outcome producer.Outcome) { done(p.client.getCursor(outcome), outcome.Err) }
+}
+
+// AppendPayload serves `epochlog append --atomic`, whose records may be too many for a slice. Applications have no use for it.
+func (p *Pipeline) AppendPayload(done func(Cursor, error), payload record.Payload, recordCount int) error {
+	c := p.client
 	c.mutex.Lock()
 	defer c.unlock()
 	err := c.checkOpen(p.ctx)
 	if err == nil {
-		err = c.session.Producer.SubmitPayload(&p.stream, condition, payload, done)
+		err = c.session.Producer.SubmitPayload(&p.stream, p.takeCondition(wire.NoCondition(), recordCount), payload, p.newCursorCallback(done))
 	}
 	if err != nil {
 		p.stream.Reject(err)
@@ -66,14 +103,15 @@ func (p *Pipeline) AppendPayload(expectedOffset *Offset, done func(Offset, error
 	return err
 }
 
-func (p *Pipeline) submit(expectedOffset Offset, done producer.Callback, records [][]byte) error {
+func (p *Pipeline) submit(condition wire.Condition, done producer.Callback, records [][]byte) error {
 	c := p.client
 	c.mutex.Lock()
-	mustWait, err := c.submitAppend(p.ctx, &p.stream, expectedOffset, records, done)
+	condition = p.takeCondition(condition, len(records))
+	mustWait, err := c.submitAppend(p.ctx, &p.stream, condition, records, done)
 	if mustWait {
 		w, _ := waiterPool.Get().(*waiter)
 		defer waiterPool.Put(w)
-		c.session.Producer.Enqueue(&p.stream, expectedOffset, records, done, w.reportAdmission)
+		c.session.Producer.Enqueue(&p.stream, condition, records, done, w.reportAdmission)
 		c.unlock()
 		if err = <-w.done; err == nil { // The end of p.ctx refuses the append too.
 			return nil
@@ -93,7 +131,7 @@ func (p *Pipeline) Flush() error {
 	c := p.client
 	flushed := make(chan struct{})
 	c.mutex.Lock()
-	c.session.Producer.Flush(&p.stream, func(Offset, error) { close(flushed) })
+	c.session.Producer.Flush(&p.stream, producer.OffsetCallback(func(Offset, error) { close(flushed) }))
 	c.unlock()
 	<-flushed
 	c.mutex.Lock()

@@ -72,7 +72,7 @@ func (a *readAttempt) extendDeadline(workDuration time.Duration) {
 // connect opens a stream on some node, and applies its first message. It may return nil
 // without a stream, for the next call to set a new deadline.
 func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
-	if err := r.options.After.validate(); err != nil {
+	if err := r.options.After.Validate(); err != nil {
 		return err
 	}
 	attempt.extendDeadline(r.workDuration)

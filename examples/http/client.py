@@ -2,9 +2,13 @@
 """An epochlog client on the HTTP API, with the standard library only (Python 3.11).
 
     python3 client.py append CONTEXT_FILE < lines.txt
-    python3 client.py follow CONTEXT_FILE OFFSET COUNT
+    python3 client.py follow CONTEXT_FILE 0 COUNT
+    python3 client.py follow CONTEXT_FILE @CURSOR_FILE COUNT
 
 Appends are stored once, and a follower sees each record once, through any failover.
+
+A follower starts at offset 0, or resumes after the cursor that it keeps in CURSOR_FILE. It cannot resume at
+an offset: a failover with data loss reuses offsets, and only a cursor detects that.
 """
 
 import base64
@@ -22,6 +26,7 @@ from contextlib import closing
 from itertools import islice
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 SOCKET_TIMEOUT_SECONDS = 5.0
 RETRY_INTERVAL_SECONDS = 0.1
@@ -51,10 +56,10 @@ class Client:
         self._producer: str | None = None
         self._sequence = 0
 
-    def append_records(self, records: Sequence[bytes], expected_offset: int | None = None) -> int:
-        """Append the records atomically, and return the offset of the first."""
+    def append_records(self, records: Sequence[bytes], after: str | None = None) -> str:
+        """Append the records atomically, and return the cursor of the last. With after, the log must end with that cursor."""
         body = b"".join(struct.pack(">I", len(record)) + record for record in records)
-        condition = "" if expected_offset is None else f"&expected_offset={expected_offset}"
+        condition = "" if after is None else f"&after={quote(after)}"
         self._sequence += 1
         may_be_stored = False
         failure: object = None
@@ -73,7 +78,7 @@ class Client:
             except TRANSPORT_ERRORS as error:
                 reply = {"code": "unavailable", "message": repr(error)}
             if reply.get("outcome") == "saved":
-                return int(reply["offset"])
+                return str(reply["cursor"])
             failure = reply["message"]
             if reply["code"] == "expired":
                 self._producer = None
@@ -87,16 +92,17 @@ class Client:
             self._select_next_node(reply.get("primary", {}).get("address"))
         raise UnknownOutcomeError(failure) if may_be_stored else RefusedError(failure)
 
-    def follow_records(self, offset: int, max_lag: str = "5s") -> Iterator[tuple[int, bytes]]:
-        """Yield (offset, record) from offset on, moving to another node when one fails or lags."""
-        previous_term = 0
+    def follow_records(self, after: str | None, max_lag: str = "5s") -> Iterator[tuple[str, bytes]]:
+        """Yield (cursor, record) after a cursor, or from offset 0, moving to another node when one fails or lags."""
         deadline = time.monotonic() + self._timeout_seconds
         while True:
             failure: dict[str, Any] = {"code": "unavailable", "message": "the stream was interrupted"}
             try:
                 with closing(self._create_connection()) as connection:
-                    connection.request("GET", f"/v1/records?from={offset}&previous_term={previous_term}&follow=true&max_lag={max_lag}")
-                    for text in connection.getresponse():
+                    start = "from=0" if after is None else f"after={quote(after)}"
+                    connection.request("GET", f"/v1/records?{start}&follow=true&max_lag={quote(max_lag)}")
+                    response = connection.getresponse()
+                    for text in response:
                         if not text.endswith(b"\n"):
                             break
                         line = json.loads(text)
@@ -108,8 +114,8 @@ class Client:
                             if zlib.crc32(record) != line["crc32"]:
                                 failure = {"code": "damaged", "message": f"record {line['offset']} does not match its crc32"}
                                 break
-                            yield line["offset"], record
-                            offset, previous_term = line["offset"] + 1, line["term"]
+                            after = f"{line['offset']}:{line['term']}:{response.headers['Epochlog-Cluster']}"
+                            yield after, record
                         deadline = time.monotonic() + self._timeout_seconds
             except TRANSPORT_ERRORS as error:
                 failure["message"] = repr(error)
@@ -137,16 +143,28 @@ class Client:
         return reply
 
 
+def print_records(client: Client, cursor_path: Path | None, count: int) -> None:
+    """Print count records. An application would store the cursor in the transaction that applies its record."""
+    after = cursor_path.read_text().strip() if cursor_path and cursor_path.exists() else None
+    for cursor, record in islice(client.follow_records(after), count):
+        sys.stdout.buffer.write(record + b"\n")
+        sys.stdout.buffer.flush()
+        if cursor_path:
+            temporary_path = cursor_path.with_name(cursor_path.name + ".new")
+            temporary_path.write_text(cursor + "\n")
+            temporary_path.replace(cursor_path)
+
+
 def main() -> None:
     match sys.argv[1:]:
         case ["append", context_path]:
             client = Client(Path(context_path))
             for line in sys.stdin.buffer:
                 print(client.append_records([line.removesuffix(b"\n")]), flush=True)
-        case ["follow", context_path, offset, count]:
-            for _, record in islice(Client(Path(context_path)).follow_records(int(offset)), int(count)):
-                sys.stdout.buffer.write(record + b"\n")
-                sys.stdout.buffer.flush()
+        case ["follow", context_path, "0", count]:
+            print_records(Client(Path(context_path)), None, int(count))
+        case ["follow", context_path, start, count] if start.startswith("@"):
+            print_records(Client(Path(context_path)), Path(start[1:]), int(count))
         case _:
             sys.exit(__doc__)
 

@@ -17,12 +17,14 @@ witness=https://$(printf %s "$status" | jq -er '[.witnesses[] | select(.voting)]
 
 echo "# Append one record. The body is stored as it is, and only if it matches its digest."
 digest=$(printf %s 'admit 17' | openssl dgst -sha256 -binary | base64)
-first_offset=$(call_api "$primary/v1/records" -H 'Content-Type: application/octet-stream' \
-    -H "Content-Digest: sha-256=:$digest:" --data-binary 'admit 17' | jq -e .offset)
-echo "saved at offset $first_offset"
+reply=$(call_api "$primary/v1/records" -H 'Content-Type: application/octet-stream' \
+    -H "Content-Digest: sha-256=:$digest:" --data-binary 'admit 17')
+first_offset=$(printf %s "$reply" | jq -e .offset)
+cursor=$(printf %s "$reply" | jq -er .cursor)
+echo "saved at offset $first_offset, with cursor $cursor"
 
 echo "# Append an atomic batch, only if nobody else has appended since."
-call_api "$primary/v1/records?expected_offset=$((first_offset + 1))" -H 'Content-Type: application/json' \
+call_api "$primary/v1/records?after=$cursor" -H 'Content-Type: application/json' \
     --data-binary '{"records": [{"text": "transfer 17"}, {"base64": "AAH/"}]}'
 
 echo "# With a producer and a sequence, a retry returns the original offset."

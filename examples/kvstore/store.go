@@ -25,10 +25,8 @@ const mutationVersion = 1
 type Store struct {
 	client *client.Client
 	values map[string]string
-	// next is the offset of the first record that values does not reflect.
-	next client.Offset
-	// cursor is the record before next. If a failover with data loss removes it,
-	// replay fails with client.ErrDiverged instead of mixing two histories.
+	// cursor is the last record that values reflects. If a failover with data loss removes
+	// it, a replay or an append fails with client.ErrDiverged instead of mixing two histories.
 	cursor client.Cursor
 }
 
@@ -65,7 +63,7 @@ func (s *Store) Update(ctx context.Context, key string, compute func(current *st
 			return err
 		}
 		// The record is stored only if nothing was written since the replay.
-		_, err = s.client.AppendAt(ctx, s.next, data)
+		_, err = s.client.AppendAfter(ctx, s.cursor, data)
 		if !errors.Is(err, client.ErrConflict) || !errors.Is(err, client.ErrRefused) {
 			return err
 		}
@@ -99,6 +97,6 @@ func (s *Store) replay(ctx context.Context) error {
 		} else {
 			s.values[change.Key] = *change.Value
 		}
-		s.next, s.cursor = record.Offset+1, record.GetCursor()
+		s.cursor = record.GetCursor()
 	}
 }

@@ -22,10 +22,9 @@ type appendJob struct {
 	format   framing.Format
 	timeout  units.Duration
 	isAtomic bool
-	// expectedOffset, if not nil, is the condition of the next append.
-	expectedOffset *client.Offset
-	pipeline       *client.Pipeline
-	results        *appendResults
+	after    client.Cursor
+	pipeline *client.Pipeline
+	results  *appendResults
 }
 
 func newAppendCommand() *cobra.Command {
@@ -38,18 +37,25 @@ func newAppendCommand() *cobra.Command {
 Records are pipelined and stored in order, once each, through failovers. The
 first failure ends the command, so the stored records are a prefix of the input.
 Exit status 3 means that exactly the printed records are stored. Status 4 means
-that some more may be.`,
+that some more may be.
+
+--json also prints each record's cursor. Pass the last one, or the last that
+'read --json' printed, to --after to append only if the log still ends there.`,
 		Example: `  echo hello | epochlog append
-  epochlog append --format raw --expected-offset 42 < image.png`,
+  epochlog append --format raw --after 41:2 < image.png`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return withOutcomeStatus(job.run(command)) },
 	}
 	flags := command.Flags()
 	flags.Var(&job.timeout, "timeout", "fail when records are waiting and none is saved or being uploaded for this long")
-	flags.Uint64("expected-offset", 0, "append only if the first record gets this `offset` and no other writer interleaves")
+	flags.Func("after", "append only if the log ends with the record of this `cursor` and no other writer interleaves", func(text string) error {
+		return job.after.UnmarshalText([]byte(text))
+	})
+	flags.Uint64("expected-offset", 0, "like --after, for the first record's `offset`; refused if an override may have reused offsets")
 	flags.Var(&job.format, "format", "how stdin separates records: "+framing.Names)
 	flags.BoolVar(&job.isAtomic, "atomic", false, "store all records, at consecutive offsets, or none")
 	addJSONFlag(command)
+	command.MarkFlagsMutuallyExclusive("after", "expected-offset")
 	return command
 }
 
@@ -70,7 +76,12 @@ func (j *appendJob) run(command *cobra.Command) error {
 	defer logClient.Close()
 	ctx, cancel := context.WithCancelCause(command.Context())
 	defer cancel(nil)
-	j.expectedOffset, j.pipeline = getOptionalOffset(command, "expected-offset"), logClient.NewPipeline(ctx)
+	j.pipeline = logClient.NewPipeline(ctx)
+	if expectedOffset := getOptionalOffset(command, "expected-offset"); expectedOffset != nil {
+		j.pipeline.StartAt(*expectedOffset)
+	} else if command.Flags().Changed("after") {
+		j.pipeline.StartAfter(j.after)
+	}
 	go j.results.watchProgress(ctx, time.Duration(j.timeout), cancel)
 	printed := make(chan error, 1)
 	go func() {
@@ -102,7 +113,10 @@ func (j *appendJob) submitInput(input io.Reader) error {
 		return j.submitAtomically(input)
 	}
 	done := j.results.newCallback(1)
-	return j.scanRecords(input, func(data []byte) error { return j.submit(done, data) })
+	return j.scanRecords(input, func(data []byte) error {
+		j.results.submittedCount.Add(1)
+		return j.pipeline.AppendWithCursor(done, data)
+	})
 }
 
 // submitAtomically holds the input in its encoded form, which is what the limit
@@ -122,7 +136,7 @@ func (j *appendJob) submitAtomically(input io.Reader) error {
 		return err
 	}
 	j.results.submittedCount.Add(int64(recordCount))
-	return j.pipeline.AppendPayload(j.expectedOffset, j.results.newCallback(recordCount), payload)
+	return j.pipeline.AppendPayload(j.results.newCallback(recordCount), payload, recordCount)
 }
 
 func (j *appendJob) scanRecords(input io.Reader, handleRecord func([]byte) error) error {
@@ -137,14 +151,4 @@ func (j *appendJob) scanRecords(input io.Reader, handleRecord func([]byte) error
 		}
 	}
 	return nil
-}
-
-func (j *appendJob) submit(done func(client.Offset, error), data []byte) error {
-	j.results.submittedCount.Add(1)
-	if j.expectedOffset == nil {
-		return j.pipeline.Append(done, data)
-	}
-	expectedOffset := *j.expectedOffset
-	*j.expectedOffset++
-	return j.pipeline.AppendAt(expectedOffset, done, data)
 }

@@ -15,7 +15,11 @@ import (
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-type offsetRange struct{ from, to client.Offset }
+// savedRange is the records of one term from first up to and including last.
+type savedRange struct {
+	first client.Offset
+	last  client.Cursor
+}
 
 // appendResults passes saved offsets from the client's callbacks, which must
 // not block, to stdout, which may.
@@ -29,7 +33,7 @@ type appendResults struct {
 	ready chan struct{}
 
 	mutex       sync.Mutex
-	unprinted   []offsetRange
+	unprinted   []savedRange
 	savedCount  int64
 	failedCount int64
 	// unknownErr and lastUnknownNumber, which counts from 1, describe the last
@@ -43,13 +47,13 @@ func newAppendResults() *appendResults {
 }
 
 // newCallback returns the callback for appends of recordCount records.
-func (r *appendResults) newCallback(recordCount int) func(client.Offset, error) {
-	return func(offset client.Offset, err error) {
+func (r *appendResults) newCallback(recordCount int) func(client.Cursor, error) {
+	return func(last client.Cursor, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if err == nil {
 			r.savedCount += int64(recordCount)
-			r.addRange(offsetRange{from: offset, to: offset + client.Offset(recordCount)})
+			r.addRange(savedRange{first: last.Offset + 1 - client.Offset(recordCount), last: last})
 			return
 		}
 		if r.failedCount == 0 {
@@ -62,10 +66,12 @@ func (r *appendResults) newCallback(recordCount int) func(client.Offset, error) 
 	}
 }
 
-func (r *appendResults) addRange(saved offsetRange) {
-	if last := len(r.unprinted) - 1; last >= 0 && r.unprinted[last].to == saved.from {
-		r.unprinted[last].to = saved.to
-		return
+func (r *appendResults) addRange(saved savedRange) {
+	if count := len(r.unprinted); count > 0 {
+		if previous := &r.unprinted[count-1].last; previous.Offset+1 == saved.first && previous.Term == saved.last.Term {
+			*previous = saved.last
+			return
+		}
 	}
 	r.unprinted = append(r.unprinted, saved)
 	wait.Notify(r.ready)
@@ -75,10 +81,6 @@ func (r *appendResults) addRange(saved offsetRange) {
 func (r *appendResults) close() { close(r.ready) }
 
 func (r *appendResults) printOffsets(stdout io.Writer, isJSON bool) error {
-	prefix, suffix := "", "\n"
-	if isJSON {
-		prefix, suffix = `{"offset":`, "}\n"
-	}
 	output := bufio.NewWriterSize(stdout, 64<<10)
 	var line []byte
 	for range r.ready {
@@ -87,8 +89,9 @@ func (r *appendResults) printOffsets(stdout io.Writer, isJSON bool) error {
 		r.unprinted = nil
 		r.mutex.Unlock()
 		for _, saved := range ranges {
-			for offset := saved.from; offset < saved.to; offset++ {
-				line = append(strconv.AppendUint(append(line[:0], prefix...), uint64(offset), 10), suffix...)
+			cursor := saved.last
+			for cursor.Offset = saved.first; cursor.Offset <= saved.last.Offset; cursor.Offset++ {
+				line = appendResultLine(line[:0], cursor, isJSON)
 				_, _ = output.Write(line) // Flush reports the error.
 			}
 		}
@@ -97,6 +100,15 @@ func (r *appendResults) printOffsets(stdout io.Writer, isJSON bool) error {
 		}
 	}
 	return nil
+}
+
+func appendResultLine(line []byte, cursor client.Cursor, isJSON bool) []byte {
+	if !isJSON {
+		return append(strconv.AppendUint(line, uint64(cursor.Offset), 10), '\n')
+	}
+	line = strconv.AppendUint(append(line, `{"offset":`...), uint64(cursor.Offset), 10)
+	line, _ = cursor.AppendText(append(line, `,"cursor":"`...))
+	return append(line, "\"}\n"...)
 }
 
 // watchProgress cancels ctx once records have waited for timeout with none saved

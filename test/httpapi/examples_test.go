@@ -24,7 +24,7 @@ func TestCurlExample(t *testing.T) {
 		t.Fatalf("%v, after:\n%s", err, output)
 	}
 	for _, expected := range []string{
-		`{"outcome":"saved","offset":1,"count":2}`, `attempt 2: {"outcome":"saved","offset":3,"count":1}`,
+		`{"outcome":"saved","offset":1,"count":2,"cursor":"2:`, `attempt 2: {"outcome":"saved","offset":3,"count":1,"cursor":"3:`,
 		`"base64":"AAH/"`, `{"type":"end","next_offset":4}`, "\nadmit 17\n", "removed standby east-1",
 	} {
 		if !strings.Contains(string(output), expected) {
@@ -49,8 +49,8 @@ func TestPythonExampleSurvivesFailover(t *testing.T) {
 	offsets := startProgram(t, writer)
 
 	for index := range recordCount {
-		if !offsets.Scan() || offsets.Text() != strconv.Itoa(index) {
-			t.Fatalf("writer printed offset %q, expected %d", offsets.Text(), index)
+		if !offsets.Scan() || !strings.HasPrefix(offsets.Text(), strconv.Itoa(index)+":") {
+			t.Fatalf("writer printed cursor %q, expected one of offset %d", offsets.Text(), index)
 		}
 		if expected := fmt.Sprintf("record %d \xff", index); !records.Scan() || records.Text() != expected {
 			t.Fatalf("follower printed %q, expected %q", records.Text(), expected)

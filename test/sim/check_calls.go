@@ -20,6 +20,7 @@ func (s *simulation) checkSavedRecords(t *timeline, saved *batch) {
 			}
 			current = s.calls[binary.LittleEndian.Uint32(data)]
 			s.checkSavedCall(t, current, offset)
+			s.checkLastSeen(current, saved, offset)
 		}
 		if !bytes.Equal(data, current.records[offset-t.offsets[current]]) {
 			s.fail(checkAppends, "offset %d does not hold the next record of call %d", offset, current.index)

@@ -30,6 +30,8 @@ type call struct {
 	producer       *producer.Producer
 	records        [][]byte
 	expectedOffset ids.Offset
+	// lastSeen is the batch with the record before expectedOffset, if the writer took that offset from the saved log.
+	lastSeen *batch
 	// predecessor is the previous call of an ordered stream.
 	predecessor *call
 	// timeline was the newest one when the call began.
@@ -54,12 +56,18 @@ type writer struct {
 	pendingCount int
 	// nextOffset is where the writer believes that the log will end.
 	nextOffset ids.Offset
+	// staleTip, if set, is the end of the log from which the writer has its state, in place of the newest timeline's.
+	staleTip *batch
+	// usesCursor chooses between a cursor and a bare offset as a call's condition.
+	usesCursor func(*call) bool
+	// recordCounts holds the sizes from which a call draws its own.
+	recordCounts []int
 }
 
 func (s *simulation) addWriter() *writer {
 	h := s.addHost(kindClient, fmt.Sprintf("c%d", len(s.writers)+1), s.random.IntN(s.siteCount))
 	h.startProcess()
-	w := &writer{process: h.process}
+	w := &writer{process: h.process, recordCounts: []int{1, 1, 1, 3}, usesCursor: func(c *call) bool { return c.index%2 == 0 }}
 	w.openSession()
 	s.writers = append(s.writers, w)
 	if s.drawChance(0.5) {
@@ -146,14 +154,21 @@ func (w *writer) submitCall(isConditional bool) *call {
 		w.stream, w.lastCall = &producer.Stream{Ordered: s.drawChance(0.5)}, nil
 	}
 	added := &call{index: len(s.calls), producer: w.producer, expectedOffset: wire.AnyOffset, timeline: s.getNewestTimeline(), submittedAt: s.now}
-	for count := drawElement(s.random, 1, 1, 1, 3); count > 0; count-- {
+	for count := drawElement(s.random, w.recordCounts...); count > 0; count-- {
 		added.records = append(added.records, s.drawRecord(added.index))
 	}
 	if w.pendingCount == 0 {
-		w.nextOffset = added.timeline.getSavedOffset()
+		w.nextOffset = cmp.Or(w.staleTip, added.timeline.getTip()).getEnd().Offset
 	}
+	condition := wire.NoCondition()
 	if isConditional {
-		added.expectedOffset = w.nextOffset
+		added.expectedOffset, condition = w.nextOffset, wire.RequireOffset(w.nextOffset)
+	}
+	if isConditional && w.pendingCount == 0 {
+		added.lastSeen = cmp.Or(w.staleTip, added.timeline.getTip()).findLastRecords()
+	}
+	if added.lastSeen != nil && w.usesCursor(added) {
+		condition = wire.RequireLast(wire.Cursor{Offset: added.expectedOffset - 1, Term: added.lastSeen.Term})
 	}
 	if w.stream.Ordered {
 		added.predecessor, w.lastCall = w.lastCall, added
@@ -161,15 +176,16 @@ func (w *writer) submitCall(isConditional bool) *call {
 	s.calls = append(s.calls, added)
 	w.pendingCount++
 	w.nextOffset += ids.Offset(len(added.records))
-	done := func(offset ids.Offset, err error) {
+	done := producer.OutcomeCallback(func(outcome producer.Outcome) {
 		w.pendingCount--
-		s.trace(w.host, "call %d ends: offset %d, error %v", added.index, offset, err)
-		s.checkCompletion(added, offset, err)
-	}
+		s.trace(w.host, "call %d ends: offset %d, error %v", added.index, outcome.Offset, outcome.Err)
+		s.checkCompletion(added, outcome.Offset, outcome.Err)
+		s.checkCursor(added, outcome)
+	})
 	wasIdle := w.producer.IsIdle()
-	w.producer.Enqueue(w.stream, added.expectedOffset, added.records, done, func(err error) {
+	w.producer.Enqueue(w.stream, condition, added.records, done, func(err error) {
 		if err != nil {
-			done(0, err)
+			done(producer.Outcome{Err: err})
 		}
 	})
 	if wasIdle {
@@ -245,6 +261,8 @@ func (a *nodeAppend) resolve(result wire.AppendResult) {
 		n.sim.fail(checkLinearizable, "%s reports a conflict at the expected offset, %d", n.boot, result.Offset)
 	case result.Code == wire.CodeConflict:
 		n.checkOffsetAnswer(a.query, "conflict", result.Offset)
+	case result.Code == wire.CodeDiverged && len(n.sim.timelines) == 1:
+		n.sim.fail(checkAppends, "%s refuses an append as diverged without an override: %s", n.boot, result.Message)
 	case result.Code == wire.CodeOK && result.Offset < a.query.lowest:
 		n.sim.count("retry was deduplicated")
 	case result.Code != wire.CodeOK:

@@ -149,7 +149,7 @@ func (w *writer) advanceProducer() {
 		getWriterLink(link).socket.send(message, len(message.Payload))
 	}
 	for _, completion := range w.producer.TakeCompletions(nil) {
-		completion.Done(completion.Offset, completion.Err)
+		completion.Done.Complete(completion.Outcome)
 	}
 }
 

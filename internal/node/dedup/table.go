@@ -37,6 +37,13 @@ type Table struct {
 	expiredBefore ids.Offset
 	// unixSeconds is the time of the last append or checkpoint.
 	unixSeconds int64
+	// lastProducer appended the last record. It is zero if that had no producer, or precedes the replayed checkpoint.
+	lastProducer ids.ProducerID
+}
+
+// HasAppendedLast reports whether the producer is known to have appended the log's last record.
+func (t *Table) HasAppendedLast(id ids.ProducerID) bool {
+	return id == t.lastProducer && id != ids.ProducerID{}
 }
 
 // NewTable returns the table of an empty log.
@@ -47,7 +54,7 @@ func NewTable() *Table {
 // reset empties the table and keeps its memory.
 func (t *Table) reset(expiredBefore ids.Offset) {
 	clear(t.indexes)
-	t.producers, t.expiredBefore = t.producers[:0], expiredBefore
+	t.producers, t.expiredBefore, t.lastProducer = t.producers[:0], expiredBefore, ids.ProducerID{}
 }
 
 // insert returns the index of a new entry, which has no append yet.
@@ -132,6 +139,7 @@ func hashPayload(payload record.Payload) record.Checksum {
 
 // Add records that entry was stored at offset.
 func (t *Table) Add(entry *record.Entry, offset ids.Offset, unixSeconds int64) {
+	t.lastProducer = entry.Producer
 	if t.advanceClock(unixSeconds); entry.Producer == (ids.ProducerID{}) {
 		return
 	}

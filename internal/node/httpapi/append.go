@@ -21,6 +21,8 @@ type appendResponse struct {
 	Outcome Outcome    `json:"outcome"`
 	Offset  ids.Offset `json:"offset"`
 	Count   int        `json:"count"`
+	// Cursor is that of the last record.
+	Cursor wire.Cursor `json:"cursor"`
 }
 
 func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request) error {
@@ -53,7 +55,8 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 	result := a.node.Append(ctx, message)
 	switch {
 	case result.Code == wire.CodeOK:
-		return writeJSON(writer, appendResponse{Outcome: OutcomeSaved, Offset: result.Offset, Count: recordCount})
+		cursor := wire.Cursor{Offset: result.Offset + ids.Offset(recordCount) - 1, Term: result.Term, Cluster: a.cluster}
+		return writeJSON(writer, appendResponse{Outcome: OutcomeSaved, Offset: result.Offset, Count: recordCount, Cursor: cursor})
 	case result.Code == wire.CodeDeposed && ctx.Err() != nil:
 		return &Error{
 			Status:  http.StatusGatewayTimeout,
@@ -67,9 +70,14 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 }
 
 func parseAppendQuery(request *http.Request) (message wire.Append, timeout time.Duration, err error) {
-	parameters := newQuery(request, "producer", "sequence", "expected_offset", "timeout")
+	parameters := newQuery(request, "producer", "sequence", "after", "expected_offset", "timeout")
 	message = wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset}
-	if parameters.has("expected_offset") {
+	switch {
+	case parameters.has("after") && parameters.has("expected_offset"):
+		parameters.recordError("query parameter after excludes expected_offset")
+	case parameters.has("after"):
+		message.SetCondition(wire.RequireLast(parameters.getCursor("after")))
+	case parameters.has("expected_offset"):
 		message.ExpectedOffset = ids.Offset(parameters.getUint("expected_offset"))
 	}
 	if parameters.has("producer") != parameters.has("sequence") {

@@ -18,6 +18,11 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
+func formatSavedReply(node *fakeNode, recordCount int) string {
+	return fmt.Sprintf(`{"outcome":"saved","offset":7,"count":%d,"cursor":"%d:3:%s"}`+"\n",
+		recordCount, 6+recordCount, node.credentials.GetIdentity().Cluster)
+}
+
 func TestAppendFormats(t *testing.T) {
 	for name, test := range map[string]struct {
 		contentType, body string
@@ -31,8 +36,8 @@ func TestAppendFormats(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := &fakeNode{}
-			startFixture(t, node).post(t, "/v1/records", test.contentType, test.body).
-				requireBody(t, fmt.Sprintf(`{"outcome":"saved","offset":7,"count":%d}`+"\n", len(test.expected)))
+			server := startFixture(t, node)
+			server.post(t, "/v1/records", test.contentType, test.body).requireBody(t, formatSavedReply(node, len(test.expected)))
 			message := node.listAppends()[0]
 			if actual := listRecords(message.Payload); !slices.Equal(actual, test.expected) {
 				t.Errorf("records are %q, expected %q", actual, test.expected)
@@ -49,18 +54,22 @@ func TestInvalidAppendStoresNothing(t *testing.T) {
 	server := startFixture(t, node)
 	token := producerToken{id: ids.NewProducerID()}.String()
 	for query, expectedMessage := range map[string]string{
-		"expected_ofset=1":                                "expected_ofset",
-		"expected_offset=":                                "non-negative integer",
-		"expected_offset=-1":                              "non-negative integer",
-		"expected_offset=18446744073709551615":            "below 2^63",
-		"expected_offset=1&expected_offset=2":             "repeated",
-		"expected_offset=1;timeout=1s":                    "invalid query string",
-		"sequence=1":                                      "together",
-		"producer=" + token:                               "together",
-		"sequence=0&producer=" + token:                    "start at 1",
-		"sequence=1&producer=billing":                     "POST /v1/producers",
-		"timeout=2h":                                      "above the limit",
-		"sequence=1&producer=" + producerToken{}.String(): "POST /v1/producers",
+		"expected_ofset=1":                     "expected_ofset",
+		"expected_offset=":                     "non-negative integer",
+		"after=7":                              "the cursor of a record",
+		"after=7:0":                            "the cursor of a record",
+		"after=":                               "the cursor of a record",
+		"after=7:2&expected_offset=8":          "excludes expected_offset",
+		"expected_offset=-1":                   "non-negative integer",
+		"expected_offset=18446744073709551615": "below 2^63",
+		"expected_offset=1&expected_offset=2":  "repeated",
+		"expected_offset=1;timeout=1s":         "invalid query string",
+		"sequence=1":                           "together",
+		"producer=" + token:                    "together",
+		"sequence=0&producer=" + token:         "start at 1",
+		"sequence=1&producer=billing":          "POST /v1/producers",
+		"timeout=2h":                           "above the limit",
+		"sequence=1&producer=" + producerToken{}.String():                                                   "POST /v1/producers",
 		"sequence=1&producer=" + producerToken{id: ids.NewProducerID(), notBefore: wire.AnyOffset}.String(): "POST /v1/producers",
 	} {
 		failure := server.post(t, "/v1/records?"+query, mediaTypeRecord, "a").requireError(t, 400, "malformed", OutcomeRefused)
@@ -194,14 +203,15 @@ func TestIncompleteOrEncodedBodyIsRefused(t *testing.T) {
 // has reserved the memory.
 func TestStalledUploadsAreBoundedAndSpareSmallAppends(t *testing.T) {
 	t.Parallel()
-	server := startFixture(t, &fakeNode{})
+	node := &fakeNode{}
+	server := startFixture(t, node)
 	largeRequest := appendPreamble + fmt.Sprintf("Expect: 100-continue\r\nContent-Length: %d\r\n\r\n", maxAppendBodyBytes)
 	stalled := server.sendRaw(t, largeRequest)
 	if actual := readStatus(t, stalled); actual != http.StatusContinue {
 		t.Fatalf("status of the first large upload is %d, expected 100", actual)
 	}
 	queued := server.sendRaw(t, largeRequest)
-	server.post(t, "/v1/records", mediaTypeRecord, "a").requireBody(t, `{"outcome":"saved","offset":7,"count":1}`+"\n")
+	server.post(t, "/v1/records", mediaTypeRecord, "a").requireBody(t, formatSavedReply(node, 1))
 	if actual := readStatus(t, queued); actual != http.StatusTooManyRequests {
 		t.Fatalf("status of an upload beyond the budget is %d, expected 429", actual)
 	}

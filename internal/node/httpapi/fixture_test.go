@@ -46,7 +46,7 @@ func (n *fakeNode) Append(ctx context.Context, message wire.Append) wire.AppendR
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.appends = append(n.appends, message)
-	return wire.AppendResult{Offset: 7}
+	return wire.AppendResult{Offset: 7, Term: 3}
 }
 
 func (n *fakeNode) listAppends() []wire.Append {

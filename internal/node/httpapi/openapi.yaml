@@ -54,10 +54,16 @@ paths:
           description: |
             Higher for each new append of the producer, and the same, with the same body, for a retry.
             A producer has one append in flight.
+        - name: after
+          in: query
+          schema: {$ref: "#/components/schemas/Cursor"}
+          description: |
+            Append only if the log ends with this record. Fails with conflict if it ends at another offset,
+            and with diverged if it ends there with another record. Excludes expected_offset.
         - name: expected_offset
           in: query
           schema: {$ref: "#/components/schemas/Offset"}
-          description: Append only if the first record gets this offset.
+          description: Append only if the first record gets this offset. Fails with diverged if an override may have reused offsets.
         - name: timeout
           in: query
           schema: {type: string, default: 10s}
@@ -100,6 +106,10 @@ paths:
       x-served-by: [node]
       parameters:
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Offset"}, description: The default is the first retained offset.}
+        - name: after
+          in: query
+          schema: {$ref: "#/components/schemas/Cursor"}
+          description: Resume after this record, or fail with diverged if the log no longer has it. Excludes from and since.
         - {name: count, in: query, schema: {type: integer, format: int64, minimum: 1}, description: End after at most this many records.}
         - {name: follow, in: query, schema: {type: boolean}, description: Wait for new records instead of ending at the saved offset.}
         - name: encoding
@@ -493,13 +503,17 @@ components:
       properties:
         name: {type: string}
         address: {type: string}
+    Cursor:
+      type: string
+      description: OFFSET:TERM:CLUSTER of a record. A reader takes CLUSTER from the header Epochlog-Cluster.
     AppendResponse:
       type: object
-      required: [outcome, offset, count]
+      required: [outcome, offset, count, cursor]
       properties:
         outcome: {type: string, enum: [saved]}
         offset: {$ref: "#/components/schemas/Offset"}
         count: {type: integer}
+        cursor: {$ref: "#/components/schemas/Cursor", description: That of the last record.}
     Bounds:
       type: object
       properties:
@@ -559,7 +573,7 @@ components:
         kind:
           type: string
           enum: [add_standby, remove_standby, resync_standby, add_witness, remove_witness, set_policy, set_member, trim,
-                 request_switchover, pause_failover, set_database, revoke, trust_disks, allow_data_loss]
+                 request_switchover, pause_failover, set_database, revoke, trust_disks, allow_data_loss, trust_offsets]
         request_id: {type: string, description: A unique string. A retry with the same one is applied once.}
         if_epoch: {type: integer, format: int64, description: Refuse the change unless this is the newest epoch.}
         reason: {type: string, description: Kept in the history.}

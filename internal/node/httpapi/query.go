@@ -56,6 +56,14 @@ func (q *query) getUint(name string) uint64 {
 	})
 }
 
+// getCursor returns the zero Cursor for an absent parameter.
+func (q *query) getCursor(name string) wire.Cursor {
+	return parseParameter(q, name, "the cursor of a record, OFFSET:TERM:CLUSTER", func(text string) (cursor wire.Cursor, err error) {
+		err = cursor.UnmarshalText([]byte(text))
+		return cursor, err
+	})
+}
+
 // getBool returns false for an absent parameter.
 func (q *query) getBool(name string) bool {
 	return parseParameter(q, name, "true or false", strconv.ParseBool)

@@ -30,7 +30,7 @@ func newLagReport(lag wire.Lag) lagReport {
 // handleReadStream streams records as JSON lines. The last line has the type
 // "end" or "error".
 func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Request) error {
-	parameters := newQuery(request, "from", "since", "count", "follow", "previous_term", "previous_cluster", "encoding",
+	parameters := newQuery(request, "from", "after", "since", "count", "follow", "previous_term", "previous_cluster", "encoding",
 		"min_offset", "max_lag", "allow_unconfirmed")
 	message := parseFreshness(parameters)
 	message.From = getOptionalOffset(parameters, "from")
@@ -46,6 +46,12 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 	}
 	if message.PreviousCluster = ids.ClusterID(parameters.getString("previous_cluster")); parameters.has("previous_cluster") && message.From == nil {
 		parameters.recordError("query parameter previous_cluster requires from")
+	}
+	if parameters.has("after") && (parameters.has("from") || parameters.has("since")) {
+		parameters.recordError("query parameter after excludes from and since")
+	}
+	if after := parameters.getCursor("after"); after != (wire.Cursor{}) {
+		message.From, message.PreviousTerm, message.PreviousCluster = new(after.Offset+1), after.Term, after.Cluster
 	}
 	if message.Count = parameters.getUint("count"); message.Count == 0 && parameters.has("count") {
 		parameters.recordError("query parameter count is 0, expected a positive integer")

@@ -111,10 +111,11 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 		p.node.refuseOversizedAppend(request)
 	case kindRefusal != nil:
 		p.node.refuseAppend(request, kindRefusal)
-	case request.ExpectedOffset != wire.AnyOffset && request.ExpectedOffset != nextOffset:
-		p.refuseWhenConfirmed(now, request, wire.NewError(wire.CodeConflict,
-			"expected offset %d, but the next offset is %d", request.ExpectedOffset, nextOffset))
 	default:
+		if refusal := p.checkCondition(request); refusal != nil {
+			p.refuseWhenConfirmed(now, request, refusal)
+			return
+		}
 		if p.sequencer.isBatchEmpty() {
 			p.node.requestFlush()
 		}

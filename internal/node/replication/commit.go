@@ -38,6 +38,7 @@ type waiter struct {
 	producer     ids.ProducerID
 	sequence     ids.Sequence
 	offset       ids.Offset
+	term         ids.Term
 	endOffset    ids.Offset
 	payloadBytes int
 }
@@ -82,6 +83,7 @@ func (p *primary) awaitSaved(request *Request, offset ids.Offset) {
 		producer:     request.Producer,
 		sequence:     request.Sequence,
 		offset:       offset,
+		term:         p.findTerm(offset),
 		endOffset:    p.sequencer.getNextOffset(),
 		payloadBytes: len(request.Payload),
 	})
@@ -94,7 +96,7 @@ func (p *primary) resolveWaiters() {
 	count := 0
 	for ; count < len(p.waiters) && p.waiters[count].endOffset <= p.node.saved.Offset; count++ {
 		saved := &p.waiters[count]
-		saved.resolve(p.node, wire.AppendResult{Offset: saved.offset})
+		saved.resolve(p.node, wire.AppendResult{Offset: saved.offset, Term: saved.term})
 	}
 	p.waiters = slices.Delete(p.waiters, 0, count)
 }

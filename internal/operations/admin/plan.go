@@ -99,6 +99,8 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 		plan.describeDatabaseChange()
 	case topology.KindRevoke:
 		plan.describeRevocation()
+	case topology.KindTrustOffsets:
+		plan.addRisk("a writer that still has state from records that were lost can pass a conditional append that names only an offset")
 	case topology.KindPauseFailover:
 		if !change.Until.IsZero() {
 			plan.addNote("if the primary fails before then, writes stop until 'epochlog failover resume'")
@@ -322,6 +324,7 @@ func (p planner) describeOverride() {
 		p.addRisk("the log of %s is damaged; only its damaged batches, which 'epochlog verify' lists, need another node", evidence.Appointee)
 	}
 	p.describeSurvivingHistory(evidence.EndOffset)
+	p.addNote("conditional appends that name an offset instead of a cursor are refused from then on, until 'epochlog trust-offsets'")
 	p.addNote("a node that returns quarantines the log that diverges from the new term")
 	if countSpareMembers(p.status, p.next) < 0 {
 		p.addNote("writes resume once %d sync-eligible members are available; now: %s",

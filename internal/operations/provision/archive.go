@@ -44,6 +44,7 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 	genesis.Epoch, genesis.LogKind, genesis.TrimOffset, genesis.ForcedTrimOffset = ids.Epoch(continuation.Term), snapshot.Branch.Kind, trimOffset, trimOffset
 	genesis.Archive.Ancestors, genesis.Archive.StartOffset = continuation.Ancestors, min(firstOffset, snapshot.Last.Start.Offset)
 	genesis.Archive.FormerAncestors = continuation.FormerAncestors
+	genesis.ReusedOffset = new(snapshot.Last.End.Offset)
 	if err := inheritWindowStarts(ctx, genesis, snapshot); err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -14,12 +13,12 @@ type appendSize struct{ payloadBytes, largestBytes int }
 
 // waitingAppend awaits buffer space. It aliases the records of its blocked caller.
 type waitingAppend struct {
-	stream         *Stream
-	expectedOffset ids.Offset
-	records        [][]byte
-	size           appendSize
-	done           Callback
-	onAdmission    func(error)
+	stream      *Stream
+	condition   wire.Condition
+	records     [][]byte
+	size        appendSize
+	done        Callback
+	onAdmission func(error)
 }
 
 // GetEncodedBytes returns what a record of recordBytes counts against
@@ -60,27 +59,26 @@ func (p *Producer) hasBufferSpace(size appendSize) bool {
 	return p.IsIdle() || p.maxRecordBytes > 0 && p.bufferedBytes+size.payloadBytes <= p.bufferLimit
 }
 
-// Submit queues one atomic append and copies its records. The expectedOffset
-// is wire.AnyOffset unless the append is conditional. If Submit returns an
+// Submit queues one atomic append and copies its records. If Submit returns an
 // error, the append is refused and done is never called.
-func (p *Producer) Submit(stream *Stream, expectedOffset ids.Offset, records [][]byte, done Callback) error {
+func (p *Producer) Submit(stream *Stream, condition wire.Condition, records [][]byte, done Callback) error {
 	size := measureAppend(records)
 	err := validateAppend(stream, len(records), size)
 	if err == nil {
-		p.addCall(stream, expectedOffset, records, size, done)
+		p.addCall(stream, condition, records, size, done)
 	}
 	return err
 }
 
 // SubmitPayload is Submit for records that are encoded already. It does not wait for buffer space.
-func (p *Producer) SubmitPayload(stream *Stream, expectedOffset ids.Offset, payload record.Payload, done Callback) error {
+func (p *Producer) SubmitPayload(stream *Stream, condition wire.Condition, payload record.Payload, done Callback) error {
 	recordCount, largestBytes, err := payload.Measure()
 	if err != nil {
 		return Refuse(err)
 	}
 	size := appendSize{len(payload), largestBytes}
 	if err = validateAppend(stream, recordCount, size); err == nil {
-		p.addCall(stream, expectedOffset, nil, size, done)
+		p.addCall(stream, condition, nil, size, done)
 		last := p.requests[len(p.requests)-1]
 		last.payload, last.checksum = append(last.payload, payload...), last.checksum.Extend(payload)
 		last.calls[len(last.calls)-1].recordCount = recordCount
@@ -94,14 +92,14 @@ func (p *Producer) SubmitPayload(stream *Stream, expectedOffset ids.Offset, payl
 //
 // onAdmission receives what Submit would return, exactly once and from inside a
 // method of the Producer, so it must not block. The records must not change until then.
-func (p *Producer) Enqueue(stream *Stream, expectedOffset ids.Offset, records [][]byte, done Callback, onAdmission func(error)) {
+func (p *Producer) Enqueue(stream *Stream, condition wire.Condition, records [][]byte, done Callback, onAdmission func(error)) {
 	size := measureAppend(records)
 	if err := validateAppend(stream, len(records), size); err != nil {
 		onAdmission(err)
 		return
 	}
 	stream.waiting = append(stream.waiting, p.waiting.PushBack(&waitingAppend{
-		stream: stream, expectedOffset: expectedOffset, size: size, done: done, onAdmission: onAdmission,
+		stream: stream, condition: condition, size: size, done: done, onAdmission: onAdmission,
 		records: slices.Clone(records), // This keeps every caller's variadic slice on its stack.
 	}))
 	p.admitWaiting()
@@ -120,7 +118,7 @@ func (p *Producer) admitWaiting() {
 		first.stream.waiting = first.stream.waiting[1:]
 		err := validateAppend(first.stream, len(first.records), first.size)
 		if err == nil {
-			p.addCall(first.stream, first.expectedOffset, first.records, first.size, first.done)
+			p.addCall(first.stream, first.condition, first.records, first.size, first.done)
 		}
 		first.onAdmission(err)
 	}
@@ -143,12 +141,12 @@ func (p *Producer) closeStream(stream *Stream, cause error) {
 	}
 }
 
-func (p *Producer) addCall(stream *Stream, expectedOffset ids.Offset, records [][]byte, size appendSize, done Callback) {
+func (p *Producer) addCall(stream *Stream, condition wire.Condition, records [][]byte, size appendSize, done Callback) {
 	// The primary enforces its record limit. An append that seems to exceed
 	// it is sent alone, so that its refusal affects no other.
 	isOversized := size.largestBytes > p.maxRecordBytes
-	if isOversized || p.IsIdle() || !p.requests[len(p.requests)-1].canCoalesce(stream, expectedOffset, size) {
-		p.openRequest(stream, expectedOffset, isOversized)
+	if isOversized || p.IsIdle() || !p.requests[len(p.requests)-1].canCoalesce(stream, condition, size) {
+		p.openRequest(stream, condition, isOversized)
 	}
 	last := p.requests[len(p.requests)-1]
 	last.addCall(stream, done, records, size)
@@ -159,13 +157,13 @@ func (p *Producer) addCall(stream *Stream, expectedOffset ids.Offset, records []
 	stream.lastRequest = last.number
 }
 
-func (p *Producer) openRequest(owner *Stream, expectedOffset ids.Offset, isOversized bool) {
+func (p *Producer) openRequest(owner *Stream, condition wire.Condition, isOversized bool) {
 	if !p.IsIdle() {
 		p.requests[len(p.requests)-1].isClosed = true
 	}
 	p.requestCount++
 	opened, _ := requestPool.Get().(*request)
-	opened.number, opened.owner, opened.expectedOffset = p.requestCount, owner, expectedOffset
-	opened.isClosed, opened.isExclusive = isOversized, isOversized || expectedOffset != wire.AnyOffset
+	opened.number, opened.owner, opened.condition = p.requestCount, owner, condition
+	opened.isClosed, opened.isExclusive = isOversized, isOversized || condition.ExpectedOffset != wire.AnyOffset
 	p.requests = append(p.requests, opened)
 }

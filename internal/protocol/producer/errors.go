@@ -52,7 +52,7 @@ func (r *request) getCause() error {
 		return nil
 	}
 	if r.result.Code == wire.CodeConflict {
-		return &ConflictError{ExpectedOffset: r.expectedOffset, EndOffset: r.result.Offset}
+		return &ConflictError{ExpectedOffset: r.condition.ExpectedOffset, EndOffset: r.result.Offset}
 	}
 	return newResultError(r.result)
 }

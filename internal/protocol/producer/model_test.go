@@ -116,7 +116,7 @@ func (m *model) submit() {
 		}
 		done(offset, err)
 	}
-	m.producer.Enqueue(submitted.stream, submitted.expectedOffset, records, complete, func(err error) {
+	m.producer.Enqueue(submitted.stream, wire.Condition{ExpectedOffset: submitted.expectedOffset}, records, OffsetCallback(complete), func(err error) {
 		if err != nil {
 			done(0, err)
 		}
@@ -161,7 +161,7 @@ func (m *model) receive() {
 		m.results = slices.Delete(m.results, index, index+1)
 	}
 	for _, completion := range m.producer.TakeCompletions(nil) {
-		completion.Done(completion.Offset, completion.Err)
+		completion.Done.Complete(completion.Outcome)
 	}
 }
 

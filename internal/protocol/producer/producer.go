@@ -24,17 +24,6 @@ const maxPartialRequests = wire.MaxUnresolvedAppends / 2
 // maxStalledRequests replaces maxPartialRequests during a stall.
 const maxStalledRequests = 2
 
-// Callback receives the offset of an append's first record, or an error that
-// matches ErrRefused or ErrUnknown.
-type Callback func(offset ids.Offset, err error)
-
-// Completion is a callback that the driver must run.
-type Completion struct {
-	Done   Callback
-	Offset ids.Offset
-	Err    error
-}
-
 // Producer is the state of one writer. It is not safe for concurrent use.
 type Producer struct {
 	id           ids.ProducerID
@@ -42,6 +31,8 @@ type Producer struct {
 	// savedOffset is the newest saved offset that the primary has shown.
 	savedOffset    ids.Offset
 	maxRecordBytes int
+	// afterLastSaved is the condition that directly follows the last acknowledged append, if there is one.
+	afterLastSaved wire.Condition
 	// requests holds the uncompleted requests, oldest first.
 	requests []*request
 	// requestCount is the number of requests ever opened.
@@ -165,15 +156,21 @@ func (p *Producer) Next() (wire.Append, bool) {
 	next.isClosed, next.isInFlight = true, true
 	p.inFlightCount++
 	p.unansweredCount++
-	return wire.Append{
+	message := wire.Append{
 		Producer:        p.id,
 		Sequence:        next.sequence,
 		UnresolvedCount: int(next.sequence - p.requests[0].sequence),
 		NotBefore:       next.notBefore,
-		ExpectedOffset:  next.expectedOffset,
 		Checksum:        next.checksum,
 		Payload:         next.payload,
-	}, true
+	}
+	// A bare offset that directly follows an own append identifies that record, even once the primary has forgotten the producer.
+	if next.condition == wire.RequireOffset(p.afterLastSaved.ExpectedOffset) {
+		message.SetCondition(p.afterLastSaved)
+	} else {
+		message.SetCondition(next.condition)
+	}
+	return message, true
 }
 
 func (p *Producer) findSendable() *request {
@@ -220,7 +217,10 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 	isRetryable := false
 	switch result.Code { //nolint:exhaustive // Every other code is final.
 	case wire.CodeOK:
-		p.savedOffset = max(p.savedOffset, result.Offset+ids.Offset(answered.recordCount))
+		p.afterLastSaved = wire.Condition{ExpectedOffset: result.Offset + ids.Offset(answered.recordCount), PreviousTerm: result.Term}
+		p.savedOffset = max(p.savedOffset, p.afterLastSaved.ExpectedOffset)
+	case wire.CodeDiverged:
+		p.afterLastSaved = wire.Condition{}
 	case wire.CodeDeposed:
 		answered.mayBeStored, isRetryable = true, true
 		p.lastUnsettledSequence = max(p.lastUnsettledSequence, answered.sequence)
@@ -230,7 +230,7 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 		p.savedOffset = result.Offset // It is lower after an override that has appointed the same process again.
 		isRetryable = !answered.mayBeStored
 	case wire.CodeConflict:
-		answered.mayBeStored = answered.mayBeStored && result.Offset <= answered.expectedOffset
+		answered.mayBeStored = answered.mayBeStored && result.Offset <= answered.condition.ExpectedOffset
 	}
 	if !isRetryable {
 		answered.isResolved, answered.result, p.lastRefusal = true, result, nil
@@ -286,13 +286,13 @@ func (p *Producer) completeCalls(request *request, stream *Stream, cause error, 
 	for index := range request.calls {
 		call := &request.calls[index]
 		if call.stream != nil && (stream == nil || call.stream == stream) {
-			completion := Completion{Done: call.done, Offset: offset}
+			completion := Completion{call.done, Outcome{Offset: offset, EndOffset: offset + ids.Offset(call.recordCount), Term: request.result.Term}}
 			if cause != nil {
 				mayBeStored := request.mayBeStored || request.isInFlight || stream != nil && request.isFrozenFor(stream)
 				if err == nil {
 					err = classify(cause, mayBeStored)
 				}
-				completion.Offset, completion.Err = 0, err
+				completion.Outcome = Outcome{Err: err}
 				if request.isResolved && request.result.Code == wire.CodeTooLarge && len(request.calls) > 1 && call.payloadBytes <= p.maxRecordBytes {
 					completion.Err = classify(errOtherAppend, mayBeStored)
 				}

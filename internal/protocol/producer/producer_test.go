@@ -20,7 +20,7 @@ func newConnectedProducer() *Producer {
 
 func submitRecord(t *testing.T, p *Producer, stream *Stream, expectedOffset ids.Offset, data string) {
 	t.Helper()
-	if err := p.Submit(stream, expectedOffset, [][]byte{[]byte(data)}, nil); err != nil {
+	if err := p.Submit(stream, wire.Condition{ExpectedOffset: expectedOffset}, [][]byte{[]byte(data)}, nil); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -140,7 +140,7 @@ func BenchmarkPipelinedAppend(b *testing.B) {
 	var completions []Completion
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
-		if err := p.Submit(stream, wire.AnyOffset, records, nil); err != nil {
+		if err := p.Submit(stream, wire.NoCondition(), records, nil); err != nil {
 			b.Fatal(err)
 		}
 		if index%1000 == 0 {
@@ -181,7 +181,7 @@ func TestAdmissionIsInOrderAndTouchesOnlyAdmittedAppends(t *testing.T) {
 	var events []string
 	enqueue := func(name string, byteCount int) *Stream {
 		stream := new(Stream)
-		p.Enqueue(stream, wire.AnyOffset, [][]byte{make([]byte, byteCount)}, nil, func(err error) {
+		p.Enqueue(stream, wire.NoCondition(), [][]byte{make([]byte, byteCount)}, nil, func(err error) {
 			events = append(events, fmt.Sprint(name, " ", err == nil))
 		})
 		return stream

@@ -15,7 +15,7 @@ const (
 	MaxSharedBytes = 256 << 10
 	// callOverheadBytes is the memory of a call, so that empty records count
 	// against a buffer limit too.
-	callOverheadBytes = 40
+	callOverheadBytes = 48
 )
 
 // call is one submitted append inside a request.
@@ -31,11 +31,11 @@ type call struct {
 // request is one sequence number and the calls that share it. Its payload may
 // change only while no transmission of it can be stored.
 type request struct {
-	number         uint64
-	sequence       ids.Sequence // Zero until the first transmission.
-	expectedOffset ids.Offset
-	notBefore      ids.Offset
-	payload        record.Payload
+	number    uint64
+	sequence  ids.Sequence // Zero until the first transmission.
+	condition wire.Condition
+	notBefore ids.Offset
+	payload   record.Payload
 	// checksum is that of payload, computed from the callers' memory and not from the copy.
 	checksum    record.Checksum
 	calls       []call
@@ -81,14 +81,14 @@ func (r *request) isFrozenFor(stream *Stream) bool { return r.number <= stream.l
 
 // canCoalesce reports whether an append may join the request. Appends share
 // the request's outcome, so they must be able to fail only together.
-func (r *request) canCoalesce(stream *Stream, expectedOffset ids.Offset, size appendSize) bool {
+func (r *request) canCoalesce(stream *Stream, condition wire.Condition, size appendSize) bool {
 	if r.isClosed || r.getBufferedBytes()+size.payloadBytes > MaxSharedBytes {
 		return false
 	}
-	if r.expectedOffset == wire.AnyOffset || expectedOffset == wire.AnyOffset {
-		return r.expectedOffset == expectedOffset
+	if r.condition == wire.NoCondition() || condition == wire.NoCondition() {
+		return r.condition == condition
 	}
-	return stream == r.owner && stream.Ordered && expectedOffset == r.expectedOffset+ids.Offset(r.recordCount)
+	return stream == r.owner && stream.Ordered && condition == wire.RequireOffset(r.condition.ExpectedOffset+ids.Offset(r.recordCount))
 }
 
 func (r *request) addCall(stream *Stream, done Callback, records [][]byte, size appendSize) {

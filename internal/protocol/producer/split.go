@@ -41,18 +41,19 @@ func (p *Producer) isolateOversizedCall() bool {
 func (r *request) splitCalls() (pieces []*request) {
 	// A damaged payload must not get a valid checksum, so the difference carries over.
 	damage := r.checksum ^ r.payload.ComputeChecksum()
-	rest, expectedOffset := r.payload, r.expectedOffset
+	rest, condition := r.payload, r.condition
 	for _, original := range r.calls {
 		if original.stream != nil {
 			payload := slices.Clone(rest[:original.payloadBytes])
 			pieces = append(pieces, &request{
-				number: r.number, expectedOffset: expectedOffset, payload: payload, checksum: payload.ComputeChecksum() ^ damage,
+				number: r.number, condition: condition, payload: payload, checksum: payload.ComputeChecksum() ^ damage,
 				calls: []call{original}, recordCount: original.recordCount, pendingCount: 1,
 				owner: original.stream, isOrdered: original.stream.Ordered, isExclusive: true, isClosed: true,
 			})
 		}
-		if rest = rest[original.payloadBytes:]; expectedOffset != wire.AnyOffset {
-			expectedOffset += ids.Offset(original.recordCount)
+		rest = rest[original.payloadBytes:]
+		if condition != wire.NoCondition() {
+			condition = wire.RequireOffset(condition.ExpectedOffset + ids.Offset(original.recordCount))
 		}
 	}
 	return pieces

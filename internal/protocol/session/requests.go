@@ -55,7 +55,7 @@ func (s *Session) HandleResult(l *Link, result wire.AppendResult) {
 		return
 	}
 	s.Producer.HandleResult(result)
-	if result.Code == wire.CodeOK || result.Code == wire.CodeConflict || result.Code == wire.CodeTooLarge {
+	if result.Code == wire.CodeOK || result.Code == wire.CodeConflict || result.Code == wire.CodeDiverged || result.Code == wire.CodeTooLarge {
 		s.recordProgress(now)
 	}
 	if !s.Producer.IsAwaitingResume() {

@@ -48,7 +48,7 @@ var testEndpoint = wire.Endpoint{Name: "node", Address: "node:7000"}
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{now: time.Unix(1e9, 0)}
 	f.Session = New(NewCluster([]wire.Endpoint{testEndpoint}, nil), producer.New(ids.ProducerID{1}, 1<<20), f, 0.5)
-	require.Equal(t, "error", f.Producer.Submit(new(producer.Stream), wire.AnyOffset, [][]byte{nil}, nil), nil)
+	require.Equal(t, "error", f.Producer.Submit(new(producer.Stream), wire.NoCondition(), [][]byte{nil}, nil), nil)
 	f.BeginDemand()
 	return f
 }

@@ -57,6 +57,7 @@ var rules = map[Kind]rule{
 	KindRevoke:            {OriginOperator, revokeCertificate},
 	KindTrustDisks:        {OriginOperator, appointBestLog},
 	KindAllowDataLoss:     {OriginOperator, appointBestLog},
+	KindTrustOffsets:      {OriginOperator, trustOffsets},
 
 	KindSetCommitSet:        {OriginPrimary, setCommitSet},
 	KindFinishJoin:          {OriginPrimary, finishJoin},
@@ -104,6 +105,7 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 	next.Epoch++
 	next.IsAdoption = change.Kind == KindAdopt
 	next.skipLostEpochs(current, change)
+	next.markReusedOffsets(current, change)
 	next.markChangedWindows(current)
 	next.carryBaseline(current, change.Kind)
 	return next, nil

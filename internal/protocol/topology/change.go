@@ -46,6 +46,8 @@ const (
 	KindTrustDisks Kind = "trust_disks"
 	// KindAllowDataLoss appoints the best log among all members that report.
 	KindAllowDataLoss Kind = "allow_data_loss"
+	// KindTrustOffsets clears ReusedOffset: no writer has state from records that were given up.
+	KindTrustOffsets Kind = "trust_offsets"
 )
 
 // Changes that only the primary, named in Proposer, proposes.

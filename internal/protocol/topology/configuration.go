@@ -50,6 +50,8 @@ type Configuration struct {
 	ContinuedTerm ids.Term `json:"continued_term,omitempty"`
 	// EarlierForcedTerms holds the latest earlier values of ForcedTerm, in ascending order. It is never modified.
 	EarlierForcedTerms []ids.Term `json:"earlier_forced_terms,omitempty"`
+	// ReusedOffset, if set, is the first offset that an override or a restore may have used again. It is never modified.
+	ReusedOffset *ids.Offset `json:"reused_offset,omitempty"`
 	// Revocations lists the certificates that every process refuses.
 	Revocations []Revocation `json:"revocations,omitempty"`
 	// RemovedWitnesses names the latest removed witnesses, so that repeating a

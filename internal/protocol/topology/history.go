@@ -70,6 +70,8 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return fmt.Sprintf("trimmed history before offset %d", change.Offset)
 	case KindSetLogKind:
 		return fmt.Sprintf("set the log's kind to %s", change.LogKind)
+	case KindTrustOffsets:
+		return "trusted bare offsets in conditional appends again"
 	case KindPauseFailover:
 		if change.Until.IsZero() {
 			return "resumed failover"

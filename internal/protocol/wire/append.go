@@ -16,10 +16,13 @@ const (
 	MaxUnresolvedAppends = 32
 	// AppendFixedBytes is the size of an Append body before its payload, as this build
 	// encodes it. A later build may send more.
-	AppendFixedBytes = 1 + 8 + 16 + 3*8 + 4 + 1
+	AppendFixedBytes = minAppendFixedBytes + 2*8
 
-	appendResultFixedBytes  = 1 + 8 + 16 + 2*8 + 1
-	closeProducerFixedBytes = 1 + 8 + 16
+	// The minimums are what clients and nodes without cursor conditions send.
+	minAppendFixedBytes       = 1 + 8 + 16 + 3*8 + 4 + 1
+	minAppendResultFixedBytes = 1 + 8 + 16 + 2*8 + 1
+	appendResultFixedBytes    = minAppendResultFixedBytes + 8
+	closeProducerFixedBytes   = 1 + 8 + 16
 )
 
 // Append asks the primary to store records atomically, at consecutive offsets.
@@ -41,11 +44,18 @@ type Append struct {
 	// a new append from the retry of one whose state expired. AnyOffset skips
 	// that check.
 	NotBefore ids.Offset
-	// ExpectedOffset is the offset that the first record must get.
-	ExpectedOffset ids.Offset
+	// ExpectedOffset, PreviousTerm and PreviousCluster are those of a Condition.
+	ExpectedOffset  ids.Offset
+	PreviousTerm    ids.Term
+	PreviousCluster uint64
 	// Checksum is that of Payload, computed when the writer encoded it.
 	Checksum record.Checksum
 	Payload  record.Payload
+}
+
+// SetCondition replaces the append's condition.
+func (a *Append) SetCondition(condition Condition) {
+	a.ExpectedOffset, a.PreviousTerm, a.PreviousCluster = condition.ExpectedOffset, condition.PreviousTerm, condition.PreviousCluster
 }
 
 // AppendFrame implements Message.
@@ -57,13 +67,14 @@ func (a *Append) AppendFrame(buffer []byte) []byte {
 func (a *Append) AppendPrefix(buffer []byte) []byte {
 	buffer = append(appendBinaryHeader(buffer, TypeAppend, AppendFixedBytes, len(a.Payload), a.Log), a.Producer[:]...)
 	buffer = appendFields(buffer, uint64(a.Sequence), uint64(a.NotBefore), uint64(a.ExpectedOffset))
-	return append(binary.LittleEndian.AppendUint32(buffer, uint32(a.Checksum)), byte(min(a.UnresolvedCount, math.MaxUint8)))
+	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(a.Checksum)), byte(min(a.UnresolvedCount, math.MaxUint8)))
+	return appendFields(buffer, uint64(a.PreviousTerm), a.PreviousCluster)
 }
 
 // ParseAppend decodes an Append that aliases body. It does not validate the
 // payload, so body may end anywhere after the fields.
 func ParseAppend(body []byte) (Append, error) {
-	fields, payload, err := splitBinaryBody("append", body, AppendFixedBytes)
+	fields, payload, err := splitBinaryBody("append", body, minAppendFixedBytes)
 	return Append{
 		Log:             ids.LogID(fields.ReadUint64()),
 		Producer:        fields.ReadProducerID(),
@@ -72,6 +83,8 @@ func ParseAppend(body []byte) (Append, error) {
 		ExpectedOffset:  ids.Offset(fields.ReadUint64()),
 		Checksum:        record.Checksum(fields.ReadUint32()),
 		UnresolvedCount: int(fields.ReadUint8()),
+		PreviousTerm:    ids.Term(fields.ReadUint64()),
+		PreviousCluster: fields.ReadUint64(),
 		Payload:         payload,
 	}, err
 }
@@ -94,7 +107,9 @@ type AppendResult struct {
 	// A conflict is reported only once that end is saved and the term is
 	// confirmed. If it is above the expected offset, no transmission of the
 	// append was or ever will be stored.
-	Offset  ids.Offset
+	Offset ids.Offset
+	// Term is that of the records, for CodeOK.
+	Term    ids.Term
 	Message string
 }
 
@@ -102,18 +117,19 @@ type AppendResult struct {
 func (r *AppendResult) AppendFrame(buffer []byte) []byte {
 	buffer = append(appendBinaryHeader(buffer, TypeAppendResult, appendResultFixedBytes, len(r.Message), r.Log), r.Producer[:]...)
 	buffer = append(appendFields(buffer, uint64(r.Sequence), uint64(r.Offset)), byte(r.Code))
-	return append(buffer, r.Message...)
+	return append(appendFields(buffer, uint64(r.Term)), r.Message...)
 }
 
 // ParseAppendResult decodes an AppendResult.
 func ParseAppendResult(body []byte) (AppendResult, error) {
-	fields, message, err := splitBinaryBody("append result", body, appendResultFixedBytes)
+	fields, message, err := splitBinaryBody("append result", body, minAppendResultFixedBytes)
 	return AppendResult{
 		Log:      ids.LogID(fields.ReadUint64()),
 		Producer: fields.ReadProducerID(),
 		Sequence: ids.Sequence(fields.ReadUint64()),
 		Offset:   ids.Offset(fields.ReadUint64()),
 		Code:     Code(fields.ReadUint8()),
+		Term:     ids.Term(fields.ReadUint64()),
 		Message:  string(message),
 	}, err
 }

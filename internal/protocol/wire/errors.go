@@ -45,7 +45,7 @@ const (
 	CodeDamaged
 	// CodeLagging: the node cannot meet the read's MaxLag or MinOffset.
 	CodeLagging
-	// CodeDiverged: a failover with data loss replaced records already read.
+	// CodeDiverged: a failover with data loss replaced records already read, or may have replaced the one before a conditional append.
 	CodeDiverged
 	// CodeRemoved: the node is not a member of the cluster.
 	CodeRemoved

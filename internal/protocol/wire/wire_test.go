@@ -70,7 +70,8 @@ func listSampleMessages() []Message {
 		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true, RelayAssignment: 11,
 	}
 	return []Message{
-		&Append{Log: 9, Checksum: 6, Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset, Payload: []byte("\x01a")},
+		&Append{Log: 9, Checksum: 6, Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset,
+			PreviousTerm: 7, PreviousCluster: 8, Payload: []byte("\x01a")},
 		&AppendResult{Log: 9, Producer: ids.ProducerID{3, 15: 4}, Sequence: 1, Code: CodeConflict, Offset: 2, Message: "no"},
 		&ReadData{From: 1, To: 2, SavedOffset: 3, Lag: Lag{Records: 4, Bytes: 5, Staleness: 6}, Batches: makeBatch()},
 		&Ship{Stamp: 2, Urgent: true, Limits: Limits{Epoch: 7, KeepFrom: 3, PolicyFrom: 8, OwnFrom: 9}, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, IsLinkTest: true, Echo: 10, EchoDelay: 11, IsDiskShared: true, Batches: makeBatch()},
@@ -171,8 +172,9 @@ func TestReaderResumesAtEveryByte(t *testing.T) {
 // A failure here means that peers of this protocol version no longer understand each other.
 func TestEncodingOfClientMessagesIsStable(t *testing.T) {
 	for expected, message := range map[string]Message{
-		"38000000 05 35 0900000000000000 01000000000000000000000000000002 0300000000000000 0500000000000000 ffffffffffffffff 06000000 04 0161": listSampleMessages()[0],
-		"2c000000 06 29 0900000000000000 03000000000000000000000000000004 0100000000000000 0200000000000000 07 6e6f":                           listSampleMessages()[1],
+		"48000000 05 45 0900000000000000 01000000000000000000000000000002 0300000000000000 0500000000000000 ffffffffffffffff 06000000 04" +
+			"0700000000000000 0800000000000000 0161": listSampleMessages()[0],
+		"34000000 06 31 0900000000000000 03000000000000000000000000000004 0100000000000000 0200000000000000 07 0000000000000000 6e6f": listSampleMessages()[1],
 		"3a000000 0c 38 0900000000000000 0100000000000000 0200000000000000 0300000000000000 0400000000000000 0500000000000000 0600000000000000 07": &ReadData{
 			Log: 9, From: 1, To: 2, SavedOffset: 3, Lag: Lag{Records: 4, Bytes: 5, Staleness: 6}, Batches: []byte{7},
 		},

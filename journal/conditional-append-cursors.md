@@ -1,0 +1,37 @@
+# Conditions are cursors
+
+## Problem
+
+A conditional append named only an offset. After `failover --allow-data-loss` had replaced offsets 10 to 19, a writer with state from the old
+records passed its condition at 20, although a read after its cursor was refused. The Python example resumed at an offset too, and skipped the replaced records without an error.
+
+## Design
+
+A condition is the cursor of the record with which the log must end, and every result has the term from which a client builds the next cursor. The primary compares the offset
+first (`conflict`) and then the term and cluster (`diverged`), so a retry loop on conflicts stays as it was. Both fields are at the end of the binary frames, where older peers skip them.
+That costs 16 bytes for each request and 8 for each result. The cluster travels as a 64-bit hash, since those fields have a fixed width.
+
+The hard part is the bare offset of existing programs. The configuration's `ReusedOffset` is the first offset that an override or a restore may have given up. Beyond it, a bare offset passes only if
+
+- the same producer appended the last record, which is as good as that record's cursor. So pipelines and a long-lived single writer continue. The Go client also sends the term of its
+  last acknowledged append, since the primary forgets an idle producer;
+- the writer is PostgreSQL's receiver or fence, which read the end of the log before they append, and store no offset;
+- or an operator has run `epochlog trust-offsets`.
+
+## Options that were rejected
+
+| Option | Why not |
+|---|---|
+| End the range at the highest saved offset that the witnesses know | It lags, and a primary that is cut off with its standbys goes on saving. No finite end is safe. |
+| End it after some time | A writer that stores its offset can start at any time. |
+| Let a certificate pass once it has read the new record | Replicas of an application share a certificate, and one of them can be stale. |
+| Let the Go client attach the term of the last record that any of its readers returned | A reader for another purpose would vouch for a stale writer. |
+| Never reuse offsets | Offsets are dense, and readers depend on that. |
+| Mark the range by the override's term | A second override can appoint the abandoned log, whose terms are lower. |
+
+## Limits
+
+- If a term starts directly after a checkpoint, the new primary does not know the last record's producer. An unacknowledged pipeline that continues there, in a reused range, is refused. Nothing wrong is stored.
+- A term that the witnesses force by themselves, because a member has not reported since they lost state, marks no range. It keeps the primary, and gives up records only if an override was lost with the witnesses' disks. Cursors detect that too.
+
+The simulator checks that each conditional call follows the very record that its writer saw (`checkLastSeen`), and that each acknowledgement has the right term.

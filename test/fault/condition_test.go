@@ -1,0 +1,81 @@
+package fault
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
+	"github.com/epochlog/epochlog/internal/lab/testenv"
+)
+
+func TestConditionsAndTheExampleFollowerDetectReusedOffsets(t *testing.T) {
+	t.Parallel()
+	python, cursorPath := testenv.FindProgram(t, "python3"), filepath.Join(t.TempDir(), "cursor")
+	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 3, 0), newSite("west", 0, 1))))
+	follow := func(count string) (string, error) {
+		arguments := []string{"-B", "../../examples/http/client.py", "follow", c.GetContextPath(), "@" + cursorPath, count}
+		output, err := exec.CommandContext(c.NewContext(), python, arguments...).CombinedOutput()
+		return string(output), err
+	}
+	staleWriter := c.NewClient()
+	shared, err := staleWriter.AppendAfter(c.NewContext(), client.Cursor{}, []byte("shared"))
+	c.Must(err)
+	for _, name := range []string{"east-1", "east-2", "east-3"} {
+		awaitSavedOffset(c, name, 1)
+	}
+	c.Must(c.AddPartition(linkemulator.Partition{From: []string{"main"}, To: []string{"east"}}))
+	lost, err := staleWriter.AppendAfter(c.NewContext(), shared, []byte("lost-1"), []byte("lost-2"))
+	c.Must(err)
+	expectEqual(t, "the cursor of an append", lost, readCursors(c)[2])
+	for count, expected := range []string{"shared\n", "lost-1\nlost-2\n"} {
+		output, err := follow(fmt.Sprint(count + 1))
+		c.Must(err)
+		expectEqual(t, "the follower's records", output, expected)
+	}
+	c.Must(c.Kill("main"))
+	clustertest.WaitUntil(t, func() error {
+		if result := c.Run("", "failover", "--allow-data-loss", "--yes", "--wait"); result.Status != 0 {
+			return fmt.Errorf("the override gave %v", result)
+		}
+		return nil
+	})
+	expectEqual(t, "the offsets from the shared end on", c.MustRun("new-1\nnew-2\n", "append", "--expected-offset", "1"), "1\n2\n")
+
+	_, cursorErr := c.NewClient().AppendAfter(c.NewContext(), lost, []byte("stale"))
+	_, offsetErr := staleWriter.AppendAt(c.NewContext(), 3, []byte("stale"))
+	foreign := readCursors(c)[2]
+	foreign.Cluster = client.ClusterID(strings.Repeat("A", 26))
+	_, foreignErr := c.NewClient().AppendAfter(c.NewContext(), foreign, []byte("stale"))
+	for _, err := range []error{cursorErr, offsetErr, foreignErr} {
+		if !errors.Is(err, client.ErrDiverged) || !errors.Is(err, client.ErrRefused) {
+			t.Errorf("the error is %v, expected a refusal as diverged", err)
+		}
+	}
+	expectResult(t, c.Run("stale\n", "append", "--after", lost.String()), 3, "no longer the one of term")
+	expectResult(t, c.Run("stale\n", "append", "--expected-offset", "3"), 3, "trust-offsets")
+	appendOverHTTP := func(query string) (reply struct{ Code, Cursor string }) {
+		url := "https://" + c.FindProcess(c.GetStatus().Primary).Address + "/v1/records?" + query
+		c.Must(json.Unmarshal([]byte(fetchBody(c, http.MethodPost, url, `{"records": [{"text": "http"}]}`)), &reply))
+		return reply
+	}
+	for _, query := range []string{"after=" + lost.String(), "expected_offset=3"} {
+		expectEqual(t, "the code for "+query, appendOverHTTP(query).Code, "diverged")
+	}
+	if output, err := follow("1"); err == nil || !strings.Contains(output, "no longer the one of term") {
+		t.Errorf("the follower resumed with error %v and output %q, expected a divergence", err, output)
+	}
+
+	afterHTTP := appendOverHTTP("after=" + readCursors(c)[2].String()).Cursor
+	expectEqual(t, "the offsets after a returned cursor", c.MustRun("a\nb\n", "append", "--after", afterHTTP), "4\n5\n")
+	c.MustRun("", "trust-offsets", "--yes", "--wait")
+	c.MustRun("trusted\n", "append", "--expected-offset", "6")
+	expectEqual(t, "the log", c.MustRun("", "read"), "shared\nnew-1\nnew-2\nhttp\na\nb\ntrusted\n")
+}
