@@ -79,20 +79,22 @@ func newCluster(options Options) (*cluster, error) {
 	}
 	options.BufferBytes = cmp.Or(options.BufferBytes, DefaultBufferBytes)
 	options.Nodes, options.Witnesses, options.Revocations = slices.Clone(options.Nodes), slices.Clone(options.Witnesses), slices.Clone(options.Revocations)
+	members := session.NewCluster(options.Nodes, options.Witnesses)
+	revocations := newRevocationLoader(&options, members, credentials)
 	return &cluster{
-		Cluster: session.NewCluster(options.Nodes, options.Witnesses), options: options, readers: readerGroup{busyPolls: options.BusyPoll},
-		dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster, LogKind: options.LogKind}, revocations: newRevocationLoader(&options, credentials),
+		Cluster: members, options: options, readers: readerGroup{busyPolls: options.BusyPoll}, revocations: revocations,
+		dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster, LogKind: options.LogKind, CheckServer: revocations.checkServer},
 	}, nil
 }
 
 func (c *cluster) dialNode(ctx context.Context, endpoint Endpoint, service wire.Service) (*transport.Conn, error) {
-	c.revocations.loadIfDue()
+	c.revocations.prepareHandshake()
 	return c.dialer.Dial(ctx, endpoint, service)
 }
 
 // newHTTPClient returns a client that accepts only server.
 func (c *cluster) newHTTPClient(server Endpoint) *http.Client {
-	c.revocations.loadIfDue()
+	c.revocations.prepareHandshake()
 	return c.dialer.NewHTTPClientFor(server.Name)
 }
 

@@ -2,20 +2,15 @@ package client
 
 import (
 	"context"
-	"net/http"
 	"sync"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// fetchTimeout is that of a dial.
-const fetchTimeout = 10 * time.Second
-
 // fetchConfiguration adds what a node or witness knows of the members to the view.
 func (c *Client) fetchConfiguration(ctx context.Context, source Endpoint) {
-	configuration := c.requestConfiguration(ctx, source, "")
+	configuration := c.cluster.revocations.fetchConfiguration(ctx, source, "")
 	if configuration == nil {
 		return
 	}
@@ -32,26 +27,12 @@ func (c *Client) checkAbandonment(ctx context.Context, view *session.View) {
 	results := make([]*topology.Configuration, len(view.Witnesses))
 	var requests sync.WaitGroup
 	for index, witness := range view.Witnesses {
-		requests.Go(func() { results[index] = c.requestConfiguration(ctx, witness, "?linearizable=true") })
+		requests.Go(func() { results[index] = c.cluster.revocations.fetchConfiguration(ctx, witness, "?linearizable=true") })
 	}
 	requests.Wait()
 	c.mutex.Lock()
 	defer c.unlock()
 	c.session.HandleLinearizableReads(view, results)
-}
-
-// requestConfiguration returns nil if source gives no valid answer.
-func (c *Client) requestConfiguration(ctx context.Context, source Endpoint, query string) *topology.Configuration {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	httpClient := c.cluster.newHTTPClient(source)
-	defer httpClient.CloseIdleConnections()
-	var configuration topology.Configuration
-	status, err := exchangeJSON(ctx, httpClient, http.MethodGet, "https://"+source.Address+"/v1/configuration"+query, nil, &configuration)
-	if err != nil || status != http.StatusOK || configuration.Validate() != nil {
-		return nil
-	}
-	return &configuration
 }
 
 // refreshMembers asks the primary for the membership, if one is reachable.

@@ -38,7 +38,7 @@ type Options struct {
 	Nodes []Endpoint
 	// Witnesses are asked for the data nodes if none of Nodes answers, and by Trim.
 	Witnesses []Endpoint
-	// Revocations are certificates that no server may present.
+	// Revocations are certificates that no server may present. The Client adds those that the cluster reports.
 	Revocations []Revocation
 	// LogKind is empty for an application. With [LogKindPostgres], which the
 	// `epochlog postgres` commands set, the first append reserves an empty log for

@@ -31,7 +31,14 @@ func prepareBundle(command *cobra.Command, change *topology.Change, role pki.Rol
 	issuer, openErr := provision.OpenIssuer(clientContext)
 	switch {
 	case openErr == nil:
-		if err = issuer.CheckProcess(role, node); issuer.CanSign() {
+		err = issuer.CheckProcess(role, node)
+		// With one root, the caller's own certificate shows that the cluster trusts it.
+		if err == nil && issuer.CanSign() && issuer.HasSeveralRoots() {
+			if failure := consultCluster(command, issuer); errors.As(failure, new(*topology.RefusalError)) {
+				err = failure
+			}
+		}
+		if issuer.CanSign() {
 			// This clock, not a witness's, stamped the certificates and will stamp the next one.
 			change.Revocation = topology.Revocation{Name: node.Name, IssuedBefore: issuer.GetNextIssueTime(node.Name)}
 		}

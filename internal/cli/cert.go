@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -48,7 +49,9 @@ func defineIssuance(command *cobra.Command, run func(*provision.Issuer, []string
 			return err
 		}
 		issuer.Validity = time.Duration(validity)
-		if err := fetchRevocations(command, issuer); err != nil {
+		if err := consultCluster(command, issuer); errors.As(err, new(*topology.RefusalError)) {
+			return classifyProvisionError(err)
+		} else if err != nil {
 			printProgress(command, "warning: %v; if the name was revoked since its last certificate, repeat `epochlog cert renew` when the cluster answers", err)
 		}
 		return classifyProvisionError(run(issuer, arguments))
@@ -56,20 +59,30 @@ func defineIssuance(command *cobra.Command, run func(*provision.Issuer, []string
 	return command
 }
 
-// fetchRevocations sets issuer.Revocations, and returns an error if they may be incomplete.
-// It uses a temporary certificate, because the caller's own may be expired or revoked.
-func fetchRevocations(command *cobra.Command, issuer *provision.Issuer) error {
+// consultCluster sets issuer.Revocations, and returns an error if they may be incomplete. That is a *topology.RefusalError if the
+// cluster does not accept the issuer's certificates. It uses a temporary one if it can, because the caller's own may be expired or revoked.
+func consultCluster(command *cobra.Command, issuer *provision.Issuer) error {
 	clientContext, err := loadContext(command)
-	if err != nil || !issuer.CanSign() {
+	if err != nil {
 		return err
 	}
-	credentials, err := issuer.IssueCredentials(pki.Request{Role: pki.RoleMonitor, Name: "issuer-" + strings.ToLower(rand.Text()), Validity: units.Day})
+	var credentials *pki.Credentials
+	if issuer.CanSign() {
+		request := pki.Request{Role: pki.RoleMonitor, Name: "issuer-" + strings.ToLower(rand.Text()), Validity: units.Day}
+		credentials, err = issuer.IssueCredentials(request)
+	} else {
+		credentials, err = pki.Load(clientContext.TLS)
+	}
 	if err != nil {
 		return err
 	}
 	client := admin.NewClientWithCredentials(clientContext, credentials)
 	defer client.Close()
 	status, err := client.GetStatus(command.Context())
+	if names := admin.ListDistrustful(status, err); len(names) > 0 && issuer.CanSign() {
+		slices.Sort(names)
+		return issuer.RefuseAuthority("the TLS handshake with a new certificate failed at " + strings.Join(names, ", "))
+	}
 	if err != nil {
 		return errors.New("no process of the cluster reported its revocations")
 	}
@@ -180,6 +193,7 @@ func newCertRenewCommand() *cobra.Command {
 		Long: `Give each bundle a new key and certificate, even if the old one has expired or is
 revoked. Give a name from 'cert list', or the path of a bundle. After a revocation
 by name, the cluster must answer, or the context must list that revocation.
+With an external authority, this writes a new signing request for a revoked name.
 
 Then copy the bundle's tls directory over the one on its host. Running processes
 and Go clients use it for new connections within a second, and keep their open
@@ -203,6 +217,9 @@ ones. The old certificate stays valid until it expires or is revoked.`,
 		for _, directory := range directories {
 			if bundle, err := issuer.Renew(directory, hosts); err != nil {
 				failures = errors.Join(failures, err)
+			} else if bundle.SigningRequest != "" {
+				renewed = append(renewed, bundle)
+				writeBundleInstructions(command.ErrOrStderr(), bundle)
 			} else {
 				renewed = append(renewed, bundle)
 				printProgress(command, "%s: replaced the certificate with serial %s", bundle.Name, bundle.ReplacedSerial)

@@ -55,7 +55,7 @@ func parseRevocation(arguments []string, serial string) (topology.Revocation, er
 	return topology.Revocation{Serial: serial}, nil
 }
 
-// findRevocationTime matters for certificates that only state their time of issue, which this host's clock stamped.
+// findRevocationTime is later than every listed certificate of name, and so than what a clock that was ahead made it supersede.
 func findRevocationTime(command *cobra.Command, name string) time.Time {
 	issuer, err := openIssuer(command)
 	if err != nil {

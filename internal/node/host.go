@@ -145,6 +145,9 @@ var errStopped = errors.New("the node is stopping")
 
 // Serve runs the node until ctx ends or a replica halts, and closes the logs.
 func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
+	if h.GetDefaultReplica().GetConfiguration() == nil {
+		h.dialer.RefuseFormerSeeds(ctx, h.process.Witnesses)
+	}
 	socket, err := h.process.Listen(ctx)
 	if err != nil {
 		h.pollers.Stop()

@@ -28,6 +28,7 @@ type Server struct {
 	process     *config.Process
 	logger      *slog.Logger
 	credentials *pki.Credentials
+	dialer      *transport.Dialer
 	mesh        *transport.Mesh
 
 	mutex sync.Mutex
@@ -47,8 +48,8 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{process: process, logger: logger, credentials: credentials}
-	dialer := &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy}
-	s.mesh = transport.NewMesh(dialer, transport.MeshHandlers{Receive: s.handleControl, Refused: s.handleRefused, Logger: logger})
+	s.dialer = &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy}
+	s.mesh = transport.NewMesh(s.dialer, transport.MeshHandlers{Receive: s.handleControl, Refused: s.handleRefused, Logger: logger})
 	var keySeed [ed25519.SeedSize]byte
 	_, _ = cryptorand.Read(keySeed[:]) // It never returns an error.
 	s.core, err = NewCore(CoreOptions{
@@ -75,6 +76,9 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 // Serve runs the witness until ctx ends, or returns the error of a failed disk.
 func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	defer context.AfterFunc(ctx, func() { s.stop(nil) })()
+	if s.GetConfiguration() == nil {
+		s.dialer.RefuseFormerSeeds(ctx, s.process.Witnesses)
+	}
 	var ticks sync.WaitGroup
 	socket, err := s.process.Listen(ctx)
 	if err == nil {

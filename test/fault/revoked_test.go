@@ -50,7 +50,12 @@ func fetchReadiness(c *clustertest.Cluster, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	response, err := c.GetAdmin().GetHTTPClient().Do(request)
+	uninformed, err := admin.OpenClient(c.GetContextPath()) // One that has fetched the revocation refuses the node.
+	if err != nil {
+		return "", err
+	}
+	defer uninformed.Close()
+	response, err := uninformed.GetHTTPClient().Do(request)
 	if err != nil {
 		return "", err
 	}

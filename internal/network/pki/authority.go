@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -106,7 +107,7 @@ func (a *Authority) Issue(request Request) (Bundle, error) {
 		return Bundle{}, err
 	}
 	now := time.Now()
-	supersedes := max(request.Supersedes.Add(time.Microsecond-1).UnixMicro(), 0) // Rounded up.
+	supersedes := request.encodeSupersedes()
 	template.URIs[0].RawQuery = url.Values{
 		// Earlier releases compare only this parameter with a revocation.
 		issuedParameter:     {strconv.FormatInt(max(cmp.Or(request.IssuedAt, now).UnixMicro(), supersedes), 10)},
@@ -125,6 +126,9 @@ func CreateSigningRequest(cluster ids.ClusterID, request Request) (requestPEM, k
 	if err != nil {
 		return nil, nil, err
 	}
+	if !request.Supersedes.IsZero() { // Otherwise the name stays plain, for authorities that admit no query.
+		template.URIs[0].RawQuery = url.Values{supersedesParameter: {strconv.FormatInt(request.encodeSupersedes(), 10)}}.Encode()
+	}
 	encoded, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{
 		Subject: template.Subject, URIs: template.URIs, DNSNames: template.DNSNames, IPAddresses: template.IPAddresses,
 	}, key)
@@ -133,6 +137,24 @@ func CreateSigningRequest(cluster ids.ClusterID, request Request) (requestPEM, k
 	}
 	keyPEM, err = encodeKey(key)
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE REQUEST", Bytes: encoded}), keyPEM, err
+}
+
+// encodeSupersedes returns Supersedes in Unix microseconds, rounded up.
+func (r *Request) encodeSupersedes() int64 {
+	return max(r.Supersedes.Add(time.Microsecond-1).UnixMicro(), 0)
+}
+
+// ParseSigningRequest returns the identity that a result of CreateSigningRequest asks for. It has no serial number.
+func ParseSigningRequest(requestPEM []byte) (Identity, error) {
+	block, _ := pem.Decode(requestPEM)
+	if block == nil {
+		return Identity{}, errors.New("no PEM block of type CERTIFICATE REQUEST")
+	}
+	request, err := x509.ParseCertificateRequest(block.Bytes)
+	if err != nil {
+		return Identity{}, err
+	}
+	return parseIdentity(&x509.Certificate{Subject: request.Subject, URIs: request.URIs})
 }
 
 func (r *Request) buildTemplate(cluster ids.ClusterID) (*x509.Certificate, *ecdsa.PrivateKey, error) {

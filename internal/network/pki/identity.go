@@ -8,7 +8,6 @@
 package pki
 
 import (
-	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -25,8 +24,7 @@ import (
 
 const (
 	uriScheme = "epochlog"
-	// issuedParameter holds the time of issue in Unix microseconds. NotBefore cannot: it is
-	// backdated, so a revocation by name would also refuse the certificate that replaces it.
+	// issuedParameter holds the time of issue in Unix microseconds. NotBefore cannot: it is backdated.
 	issuedParameter = "issued"
 	// supersedesParameter holds Identity.Supersedes in Unix microseconds.
 	supersedesParameter = "supersedes"
@@ -79,12 +77,9 @@ type Identity struct {
 	// IssuedAt equals NotBefore if the certificate does not state it.
 	IssuedAt time.Time `json:"issued_at"`
 	// Supersedes is the IssuedBefore of the latest revocation of Name that the issuer knew of, or the
-	// Unix epoch. It is zero if the certificate is from an external authority or an earlier release.
+	// Unix epoch. It is zero if the certificate does not state it. Every later revocation of Name covers the certificate.
 	Supersedes time.Time `json:"-"`
 }
-
-// GetRevocationBound returns the latest IssuedBefore of a revocation by name that does not cover the certificate.
-func (i *Identity) GetRevocationBound() time.Time { return cmp.Or(i.Supersedes, i.IssuedAt) }
 
 // IdentifyPeer returns the identity of the peer of a connection that used NewServerTLS or
 // NewClientTLS, which have verified it.

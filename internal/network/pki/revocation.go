@@ -19,13 +19,18 @@ type revocationList struct {
 
 // SetRevocations replaces the revocations, and closes the tracked connections that they cover.
 func (c *Credentials) SetRevocations(revocations []topology.Revocation) {
-	revocations = slices.Clone(revocations)
-	for index := range revocations { // Earlier releases stored a serial number as it was typed.
-		revocations[index].Serial, _ = topology.NormalizeSerial(revocations[index].Serial)
-	}
-	for _, connection := range c.revocations.replaceRevocations(revocations) {
+	for _, connection := range c.revocations.replaceRevocations(normalizeSerials(revocations)) {
 		_ = connection.Close()
 	}
+}
+
+// normalizeSerials returns a copy. Earlier releases stored a serial number as it was typed.
+func normalizeSerials(revocations []topology.Revocation) []topology.Revocation {
+	revocations = slices.Clone(revocations)
+	for index := range revocations {
+		revocations[index].Serial, _ = topology.NormalizeSerial(revocations[index].Serial)
+	}
+	return revocations
 }
 
 // TrackPeer refuses a revoked peer with a *wire.Error. Otherwise it arranges for connection to
@@ -83,7 +88,7 @@ func (i *Identity) IsRevoked(revocations []topology.Revocation) bool {
 
 func checkRevocations(revocations []topology.Revocation, peer *Identity) error {
 	for _, revocation := range revocations {
-		if revocation.Serial == peer.Serial || revocation.Name == peer.Name && peer.GetRevocationBound().Before(revocation.IssuedBefore) {
+		if revocation.Serial == peer.Serial || revocation.Name == peer.Name && peer.Supersedes.Before(revocation.IssuedBefore) {
 			return wire.NewError(wire.CodeForbidden, "the certificate of %s %s (serial %s) is revoked", peer.Role, peer.Name, peer.Serial)
 		}
 	}

@@ -1,20 +1,25 @@
 package pki
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 func TestRevocationByNameCoversAnEarlierReleasesCertificateFromAClockThatWasAhead(t *testing.T) {
 	now := time.Now()
 	identity := Identity{Name: "reports", Serial: "a1", IssuedAt: now.Add(30 * time.Minute)}
-	var err error
-	if !identity.IsRevoked([]topology.Revocation{{Name: "reports", IssuedBefore: now}}) {
-		err = errors.New("the certificate is not revoked")
-	}
-	knownbug.ExpectFailure(t, "A revocation by name can miss an earlier release's certificate", "is not revoked", err)
+	require.Equal(t, "IsRevoked", identity.IsRevoked([]topology.Revocation{{Name: "reports", IssuedBefore: now}}), true)
+}
+
+func TestStaleConfigurationWithdrawsNoLearnedRevocation(t *testing.T) {
+	earlier, later := time.Unix(100, 0), time.Unix(200, 0)
+	var learned LearnedRevocations
+	learned.Merge([]topology.Revocation{{Name: "east-1", IssuedBefore: later}, {Serial: "0A"}})
+	require.Equal(t, "the growth by an earlier revocation", learned.Merge([]topology.Revocation{{Name: "east-1", IssuedBefore: earlier}}), false)
+	require.ErrorContains(t, learned.CheckServer(Identity{Name: "east-1", Serial: "b", Supersedes: earlier}), "is revoked")
+	require.ErrorContains(t, learned.CheckServer(Identity{Name: "east-2", Serial: "a"}), "is revoked")
+	require.NoError(t, learned.CheckServer(Identity{Name: "east-1", Serial: "c", Supersedes: later}))
 }

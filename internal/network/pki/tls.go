@@ -23,6 +23,13 @@ func (e *InvalidServerError) Error() string { return e.cause.Error() }
 
 func (e *InvalidServerError) Unwrap() error { return e.cause }
 
+// verificationError is a *wire.Error that keeps the cause from package x509.
+type verificationError struct{ answer, cause error }
+
+func (e *verificationError) Error() string { return e.answer.Error() }
+
+func (e *verificationError) Unwrap() []error { return []error{e.answer, e.cause} }
+
 // NewServerTLS returns a configuration that requires a client certificate of this cluster.
 // It leaves revocation to TrackPeer, so that the client can be told the reason.
 func (c *Credentials) NewServerTLS() *tls.Config {
@@ -97,7 +104,7 @@ func (c *Credentials) verifyPeer(state *tls.ConnectionState, usage x509.ExtKeyUs
 		err = own.verifier.verifyChain(state.PeerCertificates, usage)
 	}
 	if err != nil {
-		return Identity{}, wire.NewError(wire.CodeForbidden, "%v", err)
+		return Identity{}, &verificationError{answer: wire.NewError(wire.CodeForbidden, "%v", err), cause: err}
 	}
 	return peer, nil
 }

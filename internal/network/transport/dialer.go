@@ -23,6 +23,8 @@ type Dialer struct {
 	LogKind topology.LogKind
 	// Proxy, if set, is the URL of a proxy, such as socks5://HOST:PORT, through which to dial.
 	Proxy string
+	// CheckServer, if set, may refuse a server whose certificate Credentials has accepted.
+	CheckServer func(ctx context.Context, server pki.Identity) error
 }
 
 // Dial connects to endpoint and sends the Hello. An endpoint without a name matches any server
@@ -113,7 +115,10 @@ func (d *Dialer) runHandshake(ctx context.Context, connection net.Conn, endpoint
 		state := secured.ConnectionState()
 		peer, err = pki.IdentifyPeer(&state)
 	}
-	if err == nil && isServer { // Only nodes and witnesses learn of revocations.
+	if err == nil && d.CheckServer != nil {
+		err = d.CheckServer(ctx, peer)
+	}
+	if err == nil && isServer { // A client has no list of its connections, and checks them as it uses them.
 		err = d.Credentials.TrackPeer(dialed, &peer)
 	}
 	if err != nil {

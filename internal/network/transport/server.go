@@ -38,7 +38,7 @@ type Server struct {
 	Services map[wire.Service]func(context.Context, *Conn)
 	// HTTP, if set, serves HTTP. It must check the role that pki.IdentifyPeer returns.
 	HTTP http.Handler
-	// GetConfiguration, if set, returns a configuration that has the revocations of Credentials.
+	// GetConfiguration, if set, returns a configuration that has the revocations of Credentials, or nil.
 	GetConfiguration func() *topology.Configuration
 }
 
@@ -51,13 +51,14 @@ func (s *Server) SetRevocations(revocations []topology.Revocation) {
 // acceptor is the state of one call to Serve.
 type acceptor struct {
 	*Server
-	logger     *slog.Logger
-	logLimiter rate.Sometimes
-	tlsConfig  *tls.Config
-	table      connectionTable
-	http       *httpServer
-	runQueue   *runQueueLimiter
-	goroutines sync.WaitGroup
+	logger       *slog.Logger
+	logLimiter   rate.Sometimes
+	tlsConfig    *tls.Config
+	table        connectionTable
+	http         *httpServer
+	runQueue     *runQueueLimiter
+	goroutines   sync.WaitGroup
+	peerVersions peerVersions
 }
 
 // Serve accepts connections until ctx ends, and then returns nil. Before it returns, it closes
@@ -70,6 +71,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
+	ctx = context.WithValue(ctx, peerVersionsKey{}, &a.peerVersions)
 	a.http = startHTTPServer(s.HTTP, listener.Addr(), a.logger)
 	releaseListener := closeFirstOnExit(listener)
 	err = a.acceptConnections(ctx, listener)
@@ -210,7 +212,9 @@ func (a *acceptor) establishHTTP(accepted *socket, connection *tls.Conn, peer pk
 func (a *acceptor) admitPeer(accepted *socket, peer *pki.Identity, clientClass connectionClass) error {
 	if err := a.Credentials.TrackPeer(accepted, peer); err != nil {
 		if refusal, found := errors.AsType[*wire.Error](err); found && peer.Role == pki.RoleNode && a.GetConfiguration != nil {
-			refusal.RevokedEpoch = a.GetConfiguration().Epoch // The node can learn of its removal in no other way.
+			if configuration := a.GetConfiguration(); configuration != nil {
+				refusal.RevokedEpoch = configuration.Epoch // The node can learn of its removal in no other way.
+			}
 		}
 		return err
 	}
@@ -237,6 +241,7 @@ func (a *acceptor) readHello(conn *Conn) error {
 		return err
 	}
 	conn.Hello = *hello
+	a.peerVersions.recordHello(conn)
 	switch own := a.Credentials.GetIdentity(); {
 	case hello.Protocol != hello.Service.GetProtocolVersion():
 		return wire.NewError(wire.CodeIncompatible, "%s speaks protocol version %d, but %s speaks version %d; upgrade the older one",

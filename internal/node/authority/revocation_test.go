@@ -1,11 +1,9 @@
 package authority
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -21,14 +19,6 @@ func TestOnlyAMemberWithALaterEpochRevokesTheNode(t *testing.T) {
 	require.Equal(t, "the effect of a later epoch", peers.RecordRevocation(member, storedEpoch+1), true)
 	peers.SetConfiguration(&topology.Configuration{Epoch: storedEpoch + 1})
 	require.Equal(t, "IsRevoked once that epoch is known", peers.IsRevoked(), false)
-}
-
-func TestStaleNodeBelievesOnlyCurrentWitnesses(t *testing.T) {
-	var err error
-	if NewPeers([]wire.Endpoint{{Name: "removed"}}, nil).IsMember("removed", true) {
-		err = errors.New("an empty node believes a removed witness in its file")
-	}
-	knownbug.ExpectFailure(t, "A client or process with stale files believes servers that are not members", "believes", err)
 }
 
 func TestEmptyNodeAcceptsOnlyItsSeeds(t *testing.T) {

@@ -67,6 +67,7 @@ func (a *clusterAPI) handleGetProcess(writer http.ResponseWriter, request *http.
 		return query.err
 	}
 	status := &admin.ProcessStatus{Name: a.name, MemoryBacked: a.isMemoryBacked, CertificateExpiry: a.self.GetCredentials().GetIdentity().NotAfter}
+	status.Protocol, status.IncompatiblePeers = wire.ProtocolVersion, transport.ListIncompatiblePeers(request.Context())
 	if configuration := a.self.GetConfiguration(); query.has("find_serial") && configuration != nil {
 		if getIdentity(request).Role != pki.RoleWitness {
 			return wire.NewError(wire.CodeForbidden, "parameter find_serial requires role %s", pki.RoleWitness)

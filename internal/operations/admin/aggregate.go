@@ -43,6 +43,7 @@ func buildStatus(configuration *topology.Configuration, replies replySet, now ti
 		Epoch:         configuration.Epoch,
 		Term:          configuration.Term,
 		Configuration: configuration,
+		replies:       replies,
 	}
 	status.addWitnesses(replies)
 	status.addPrimary(replies)
@@ -57,6 +58,7 @@ func buildStatus(configuration *topology.Configuration, replies replySet, now ti
 	status.Archive = describeArchive(status)
 	status.History = describeHistory(status)
 	status.Findings = sortFindings(append(diagnoseStatus(status), diagnoseDurability(status, replies)...))
+	status.explainProtocolMismatch()
 	return status
 }
 

@@ -55,6 +55,8 @@ type Client struct {
 	cluster ids.ClusterID
 	seeds   []wire.Endpoint
 	http    *http.Client
+	// revocations holds those of every configuration that the client was offered.
+	revocations *pki.LearnedRevocations
 
 	mutex sync.Mutex
 	// configuration is the newest one seen. Its addresses replace the seeds.
@@ -86,13 +88,15 @@ func NewClient(clientContext *config.Context) (*Client, error) {
 func NewClientWithCredentials(clientContext *config.Context, credentials *pki.Credentials) *Client {
 	credentials.SetRevocations(clientContext.Revocations)
 	dialer := &transport.Dialer{Credentials: credentials, Cluster: clientContext.Cluster}
-	return NewClientWithHTTP(dialer.NewHTTPClient(), clientContext.Cluster, slices.Concat(clientContext.Witnesses, clientContext.Nodes))
+	client := NewClientWithHTTP(dialer.NewHTTPClient(), clientContext.Cluster, slices.Concat(clientContext.Witnesses, clientContext.Nodes))
+	dialer.CheckServer = func(_ context.Context, server pki.Identity) error { return client.revocations.CheckServer(server) }
+	return client
 }
 
 // NewClientWithHTTP returns a client that sends its requests with httpClient.
 // One live process among seeds is enough to find all the others.
 func NewClientWithHTTP(httpClient *http.Client, cluster ids.ClusterID, seeds []wire.Endpoint) *Client {
-	return &Client{ReplyTimeout: DefaultReplyTimeout, cluster: cluster, seeds: seeds, http: httpClient}
+	return &Client{ReplyTimeout: DefaultReplyTimeout, cluster: cluster, seeds: seeds, http: httpClient, revocations: new(pki.LearnedRevocations)}
 }
 
 // GetHTTPClient returns the authenticated client, for other endpoints.
@@ -109,6 +113,7 @@ func (c *Client) LearnConfiguration(offered *topology.Configuration) *topology.C
 	if offered == nil || offered.Cluster != c.cluster {
 		return c.configuration
 	}
+	c.revocations.Merge(offered.Revocations)
 	isAbandoned, wasAbandoned := c.isAbandonedLocked(offered), c.isAbandonedLocked(c.configuration)
 	if c.configuration == nil || wasAbandoned && !isAbandoned || wasAbandoned == isAbandoned && offered.Epoch > c.configuration.Epoch {
 		c.configuration = offered
@@ -176,8 +181,11 @@ func (c *Client) callProcess(ctx context.Context, timeout time.Duration, endpoin
 	response, err := c.http.Do(request)
 	if err == nil {
 		defer func() { _ = response.Body.Close() }()
-		if err = checkServerName(response, endpoint); err == nil {
+		if err = c.checkServer(response, endpoint); err == nil {
 			err = decodeResponse(response, result)
+		}
+		if process, isProcess := result.(*ProcessStatus); isProcess {
+			process.server, _ = pki.IdentifyPeer(response.TLS) // The handshake has verified it.
 		}
 	}
 	switch {
@@ -192,15 +200,18 @@ func (c *Client) callProcess(ctx context.Context, timeout time.Duration, endpoin
 	return err
 }
 
-func checkServerName(response *http.Response, expected wire.Endpoint) error {
-	if expected.Name == "" {
-		return nil
-	}
+// checkServer also covers a connection that was opened before its server's revocation was known.
+func (c *Client) checkServer(response *http.Response, expected wire.Endpoint) error {
 	server, err := pki.IdentifyPeer(response.TLS)
-	if err == nil && server.Name != expected.Name {
+	switch {
+	case err == nil && expected.Name != "" && server.Name != expected.Name:
 		return fmt.Errorf("%s answers at %s", server.Name, expected.Address)
+	case err == nil:
+		return c.revocations.CheckServer(server)
+	case expected.Name != "":
+		return err
 	}
-	return err
+	return nil
 }
 
 func newRequest(ctx context.Context, target string, body any) (*http.Request, error) {

@@ -63,7 +63,20 @@ func (c *Client) runStatusRound(ctx context.Context, replyTimeout time.Duration,
 			return nil, ctx.Err()
 		case received := <-round.arrivals:
 			round.replies[received.endpoint] = received.reply
+			round.rejectRevokedServers()
 			configuration = c.LearnConfiguration(nil)
+		}
+	}
+}
+
+// rejectRevokedServers withdraws the replies that arrived before the news of their server's revocation.
+func (r *statusRound) rejectRevokedServers() {
+	for endpoint, reply := range r.replies {
+		if reply.process == nil || reply.process.server.Serial == "" {
+			continue
+		}
+		if err := r.client.revocations.CheckServer(reply.process.server); err != nil {
+			r.replies[endpoint] = processReply{err: err}
 		}
 	}
 }
@@ -123,7 +136,7 @@ func (r *statusRound) finish(configuration *topology.Configuration) (*Status, er
 		slices.Sort(namesByProblem[problem])
 		descriptions = append(descriptions, formatNames(namesByProblem[problem])+": "+problem)
 	}
-	return nil, fmt.Errorf("no process of the cluster reported its status (%s)", strings.Join(descriptions, "; "))
+	return nil, &NoStatusError{problems: strings.Join(descriptions, "; "), replies: r.replies}
 }
 
 func (c *Client) fetchProcessStatus(ctx context.Context, timeout time.Duration, endpoint wire.Endpoint) (*ProcessStatus, error) {

@@ -37,7 +37,9 @@ func PlanWitnessOverride(status *Status, allowsDataLoss bool) (outcome *Outcome,
 		outcome = planWaiver(status)
 	}
 	if outcome != nil {
-		planner{Outcome: outcome, status: status}.describeLaterAppointment(allowsDataLoss)
+		plan := planner{Outcome: outcome, status: status}
+		plan.warnOfProtocolMismatch()
+		plan.describeLaterAppointment(allowsDataLoss)
 	}
 	return outcome, err
 }

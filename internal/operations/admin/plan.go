@@ -106,6 +106,7 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 			plan.addNote("if the primary fails before then, writes stop until 'epochlog failover resume'")
 		}
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
+		plan.warnOfProtocolMismatch()
 		plan.describeOverride()
 	}
 	plan.describeArchiveChange()

@@ -104,10 +104,7 @@ func identifyServer(ctx context.Context, client *http.Client, address string) (p
 
 // describeRevocation states what a revocation by name covers: nothing records every certificate of a name.
 func (p planner) describeRevocation() {
-	for _, revocation := range p.next.Revocations {
-		if name := revocation.Name; name != "" && name == p.change.Revocation.Name {
-			p.addNote("this covers every certificate of %s so far; of an external authority or an earlier release, only those whose time of issue is before %s",
-				name, revocation.IssuedBefore.Format(time.RFC3339))
-		}
+	if name := p.change.Revocation.Name; name != "" {
+		p.addNote("this covers every certificate of %s so far; 'epochlog cert renew %[1]s' restores its access", name)
 	}
 }

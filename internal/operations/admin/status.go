@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -35,6 +36,13 @@ type ProcessStatus struct {
 	// that it still leads its term.
 	Bounds  *wire.Bounds    `json:"bounds,omitempty"`
 	Witness *witness.Status `json:"witness,omitempty"`
+	// Protocol is the version that the process speaks with nodes and witnesses. It is 0 up to version 5.
+	Protocol int `json:"protocol,omitempty"`
+	// IncompatiblePeers holds, by name, the versions of the peers that it has refused for theirs.
+	IncompatiblePeers map[string]int `json:"incompatible_peers,omitempty"`
+
+	// server is the certificate with which the process answered.
+	server pki.Identity
 }
 
 // Status summarizes the cluster. A nil number is unknown.
@@ -81,6 +89,9 @@ type Status struct {
 	primary *wire.NodeStatus
 	// isAppointeeFull is true if the process that is appointed for Term does not lead it yet, and has no free space.
 	isAppointeeFull bool
+	// protocols names the versions that the reachable processes speak, if they differ.
+	protocols string
+	replies   replySet
 }
 
 // MemberStatus combines a member's own report with the primary's view of it.

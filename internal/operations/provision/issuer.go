@@ -42,8 +42,8 @@ type Bundle struct {
 
 	isRevoked bool
 	issuedAt  time.Time
-	// revocationBound is the result of pki.Identity.GetRevocationBound.
-	revocationBound time.Time
+	// supersedes is that of pki.Identity.
+	supersedes time.Time
 }
 
 // IsRevoked reports whether Issuer.Revocations covered the certificate when it was read.
@@ -61,7 +61,8 @@ type Issuer struct {
 	// HasCurrentRevocations says that a witness majority reported Revocations.
 	HasCurrentRevocations bool
 
-	context  *config.Context
+	context *config.Context
+	// rootsPEM holds the roots that a new bundle trusts.
 	rootsPEM []byte
 	// authority is nil if it is external.
 	authority *pki.Authority
@@ -76,7 +77,12 @@ func OpenIssuer(context *config.Context) (*Issuer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w (%w)", ErrNoAuthority, err)
 	}
+	// After a move to another authority, only the bundles say which roots the cluster trusts. `init` and a repair have none yet.
 	issuer := &Issuer{context: context, rootsPEM: rootsPEM}
+	trustedPEM, _ := os.ReadFile(context.TLS.Authority)
+	if _, err := pki.ParseCertificates(trustedPEM); err == nil {
+		issuer.rootsPEM = trustedPEM
+	}
 	keyPEM, err := pki.ReadKeyFile(filepath.Join(context.AuthorityDirectory, keyFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return issuer, nil
@@ -110,7 +116,7 @@ func (i *Issuer) GetNextIssueTime(name string) time.Time {
 }
 
 // findLatestRevocation returns the latest IssuedBefore for name in Revocations and the context, or zero. If those may be outdated,
-// it includes replacedBound and the bounds of earlier certificates, although a clock that was ahead may have set them.
+// it includes replacedBound and what the earlier certificates of name supersede.
 func (i *Issuer) findLatestRevocation(name string, replacedBound time.Time) time.Time {
 	bounds := []time.Time{{}}
 	for _, revocation := range slices.Concat(i.Revocations, i.context.Revocations) {
@@ -121,7 +127,7 @@ func (i *Issuer) findLatestRevocation(name string, replacedBound time.Time) time
 	if !i.HasCurrentRevocations {
 		bounds = append(bounds, replacedBound)
 		for _, previous := range i.ListBundlesNamed(name) {
-			bounds = append(bounds, previous.revocationBound)
+			bounds = append(bounds, previous.supersedes)
 		}
 	}
 	return slices.MaxFunc(bounds, time.Time.Compare)
@@ -146,6 +152,11 @@ func (i *Issuer) CheckProcess(role pki.Role, node config.Node) error {
 	}
 	if _, err := i.buildProcess(filepath.Join(directory, ConfigFileName), node); err != nil {
 		return err
+	}
+	if i.CanSign() {
+		if _, _, err := i.issueBundle(pki.Request{Role: role, Name: node.Name}); err != nil {
+			return err
+		}
 	}
 	if err = unix.Access(directory, unix.W_OK); errors.Is(err, fs.ErrNotExist) {
 		err = unix.Access(filepath.Dir(directory), unix.W_OK)
@@ -231,25 +242,50 @@ func (i *Issuer) AddClient(role pki.Role, name, directory string, hosts ...strin
 
 // IssueCredentials returns credentials that exist only in memory. It requires CanSign.
 func (i *Issuer) IssueCredentials(request pki.Request) (*pki.Credentials, error) {
+	_, credentials, err := i.issueBundle(request)
+	return credentials, err
+}
+
+// issueBundle refuses to return a certificate that the context's own roots do not verify.
+func (i *Issuer) issueBundle(request pki.Request) (pki.Bundle, *pki.Credentials, error) {
 	issued, err := i.authority.Issue(request)
 	if err != nil {
-		return nil, err
+		return pki.Bundle{}, nil, err
 	}
-	return pki.NewCredentials(issued)
+	issued.Authority = i.rootsPEM
+	credentials, err := pki.NewCredentials(issued)
+	if err != nil {
+		return pki.Bundle{}, nil, i.RefuseAuthority(fmt.Sprintf("%s does not verify them (%v)", i.context.TLS.Authority, err))
+	}
+	return issued, credentials, nil
+}
+
+// RefuseAuthority returns the *topology.RefusalError for an authority that the cluster no longer trusts, as evidence shows.
+func (i *Issuer) RefuseAuthority(evidence string) error {
+	return topology.Refuse("the cluster would not accept certificates of the authority in %s: %s. If it has moved to another authority, "+
+		"put that root in %s and delete %s; this command then writes a signing request",
+		i.context.AuthorityDirectory, evidence, i.context.TLS.Authority, filepath.Join(i.context.AuthorityDirectory, keyFileName))
+}
+
+// HasSeveralRoots reports whether the context trusts more than one root, as during a move to another authority.
+func (i *Issuer) HasSeveralRoots() bool {
+	roots, _ := pki.ParseCertificates(i.rootsPEM) // An invalid file has none.
+	return len(roots) > 1
 }
 
 // Renew replaces the key and certificate of the bundle in directory, expired or not. The new
-// certificate has the same identity and hosts, and any in extraHosts.
+// certificate has the same identity and hosts, and any in extraHosts. For an external
+// authority, it writes a signing request, and only in place of a revoked certificate.
 func (i *Issuer) Renew(directory string, extraHosts []string) (Bundle, error) {
-	if i.authority == nil {
+	previous, hosts, err := i.readBundle(directory)
+	if i.authority == nil && !previous.isRevoked {
 		return Bundle{}, fmt.Errorf("%s has no %s: have the external authority sign %s again, and replace %s beside it",
 			i.context.AuthorityDirectory, keyFileName, filepath.Join(directory, tlsDirectoryName, signingRequestFileName), certificateFileName)
 	}
-	previous, hosts, err := i.readBundle(directory)
 	if err != nil {
 		return Bundle{}, err
 	}
-	bundle, err := i.writeCredentials(directory, pki.Request{Role: previous.Role, Name: previous.Name, Hosts: append(hosts, extraHosts...), Supersedes: previous.revocationBound})
+	bundle, err := i.writeCredentials(directory, pki.Request{Role: previous.Role, Name: previous.Name, Hosts: append(hosts, extraHosts...), Supersedes: previous.supersedes})
 	bundle.ReplacedSerial = previous.Serial
 	return bundle, err
 }
@@ -297,24 +333,24 @@ func (i *Issuer) readBundle(directory string) (bundle Bundle, hosts []string, er
 	}
 	return Bundle{
 		Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: pki.FindExpiry(chain, roots),
-		isRevoked: identity.IsRevoked(i.Revocations), issuedAt: identity.IssuedAt, revocationBound: identity.GetRevocationBound(),
+		isRevoked: identity.IsRevoked(i.Revocations), issuedAt: identity.IssuedAt, supersedes: identity.Supersedes,
 	}, hosts, nil
 }
 
 func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle, error) {
 	bundle, files := Bundle{Name: request.Name, Role: request.Role, Directory: directory}, getTLSFiles(directory)
+	request.Supersedes = i.findLatestRevocation(request.Name, request.Supersedes)
 	if i.authority == nil {
 		bundle.SigningRequest = filepath.Join(directory, tlsDirectoryName, signingRequestFileName)
 		return bundle, i.writeSigningRequest(bundle.SigningRequest, files, request)
 	}
 	request.Validity, request.IssuedAt = i.Validity, i.GetNextIssueTime(request.Name)
-	request.Supersedes = i.findLatestRevocation(request.Name, request.Supersedes)
-	issued, err := i.authority.Issue(request)
+	issued, _, err := i.issueBundle(request)
 	if err != nil {
 		return Bundle{}, err
 	}
 	_, identity, err := pki.ParseChain(issued.Certificate)
-	bundle.Serial, bundle.NotAfter, bundle.issuedAt, bundle.revocationBound = identity.Serial, identity.NotAfter, identity.IssuedAt, identity.GetRevocationBound()
+	bundle.Serial, bundle.NotAfter, bundle.issuedAt, bundle.supersedes = identity.Serial, identity.NotAfter, identity.IssuedAt, identity.Supersedes
 	if err == nil {
 		err = i.recordExternalBundle(bundle, issued.Certificate)
 	}
@@ -322,9 +358,11 @@ func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle
 	return bundle, errors.Join(err, writeFile(files.Authority, i.rootsPEM), writeFile(files.Key, issued.Key), writeFile(files.Certificate, issued.Certificate))
 }
 
-// writeSigningRequest keeps an existing request and its key, which may be certified already.
+// writeSigningRequest keeps an existing request and its key, which may be certified already, unless the name was revoked since.
 func (i *Issuer) writeSigningRequest(path string, files pki.Files, request pki.Request) error {
-	if _, err := os.Stat(files.Key); err == nil {
+	existingPEM, _ := os.ReadFile(path)
+	existing, _ := pki.ParseSigningRequest(existingPEM) // One that cannot be read supersedes nothing.
+	if _, err := os.Stat(files.Key); err == nil && !existing.Supersedes.Before(request.Supersedes) {
 		return nil
 	}
 	requestPEM, keyPEM, err := pki.CreateSigningRequest(i.context.Cluster, request)

@@ -138,6 +138,12 @@ func (v *View) FindEndpoint(name string) (wire.Endpoint, bool) {
 	return v.Candidates[index], true
 }
 
+// HasProcess reports whether the view lists a member or witness of that name. A seed is neither.
+func (v *View) HasProcess(name string) bool {
+	return slices.ContainsFunc(v.Members, func(member wire.MemberLocation) bool { return member.Name == name }) ||
+		slices.ContainsFunc(v.Witnesses, func(witness wire.Endpoint) bool { return witness.Name == name })
+}
+
 // HasPrimary reports whether the view names that node as the primary.
 func (v *View) HasPrimary(name string) bool { return len(v.Members) > 0 && v.Members[0].Name == name }
 

@@ -24,8 +24,13 @@ const (
 // HandleConfiguration applies the answer to Driver.FetchConfiguration, or any other committed configuration.
 func (s *Session) HandleConfiguration(configuration *topology.Configuration) {
 	now := s.driver.ReadClock()
-	s.cluster.learnLocation(now, new(wire.NewLocation(configuration)))
+	s.cluster.LearnConfiguration(now, configuration)
 	s.reconcile(now)
+}
+
+// LearnConfiguration adopts a committed configuration if it is newer than the view. Each Session acts on it at its next event.
+func (c *Cluster) LearnConfiguration(now time.Time, configuration *topology.Configuration) {
+	c.learnLocation(now, new(wire.NewLocation(configuration)))
 }
 
 // MayBeAbandonedBy reports whether configuration has an override that v lacks, and no higher epoch with which to replace v.

@@ -55,3 +55,12 @@ func (c *Configuration) revokeFormerHolder(name string, change Change) error {
 	}
 	return nil
 }
+
+// ListRemovedNames returns the remembered nodes and witnesses that were removed, and not added again.
+func (c *Configuration) ListRemovedNames() []string {
+	names := slices.Clone(c.RemovedWitnesses)
+	for _, tombstone := range c.Tombstones {
+		names = append(names, tombstone.Member.Name)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return c.HasProcess(name, true) || c.HasProcess(name, false) })
+}

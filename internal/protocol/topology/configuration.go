@@ -146,8 +146,7 @@ type Tombstone struct {
 	Removed ids.Epoch `json:"removed_epoch"`
 }
 
-// Revocation refuses one certificate by serial number, or all certificates of a name that do
-// not supersede it. A certificate that cannot state that is refused if it was issued before a time.
+// Revocation refuses one certificate by serial number, or all certificates of a name that do not supersede it.
 type Revocation struct {
 	Serial       string    `json:"serial,omitempty" toml:"serial,omitempty"`
 	Name         string    `json:"name,omitempty" toml:"name,omitempty"`

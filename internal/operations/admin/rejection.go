@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"crypto/x509"
+	"errors"
+
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/transport"
+)
+
+// NoStatusError reports that no process knows a configuration, or none has answered.
+type NoStatusError struct {
+	problems string
+	replies  replySet
+}
+
+func (e *NoStatusError) Error() string {
+	return "no process of the cluster reported its status (" + e.problems + ")"
+}
+
+// ListDistrustful takes the results of GetStatus, and returns the processes that have rejected the client's certificate in the
+// handshake, or have one from an authority that the client lacks. It returns nil if as many others have answered.
+func ListDistrustful(status *Status, err error) (names []string) {
+	var replies replySet
+	if failure, found := errors.AsType[*NoStatusError](err); found {
+		replies = failure.replies
+	} else if status != nil {
+		replies = status.replies
+	}
+	answerCount := 0
+	for endpoint, reply := range replies {
+		_, isInvalid := errors.AsType[*pki.InvalidServerError](reply.err)
+		if transport.IsAlert(reply.err) || isInvalid && errors.As(reply.err, new(x509.UnknownAuthorityError)) {
+			names = append(names, endpoint.Name)
+		} else if reply.err == nil {
+			answerCount++
+		}
+	}
+	if len(names) <= answerCount {
+		return nil
+	}
+	return names
+}
