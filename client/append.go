@@ -91,14 +91,14 @@ func (c *Client) appendAndWait(ctx context.Context, condition wire.Condition, re
 		return producer.Outcome{Err: err}
 	}
 	select {
-	case <-w.done:
+	case err = <-w.done:
 	case <-ctx.Done():
 		c.cancelStream(ctx, &w.stream)
-		<-w.done
+		<-w.done //nolint:errcheck // The outcome has the same error.
 		return w.outcome
 	}
 	outcome := w.outcome
-	if outcome.Err == nil {
+	if err == nil {
 		waiterPool.Put(w)
 	}
 	return outcome

@@ -83,7 +83,9 @@ func newCluster(options Options) (*cluster, error) {
 	revocations := newRevocationLoader(&options, members, credentials)
 	return &cluster{
 		Cluster: members, options: options, readers: readerGroup{busyPolls: options.BusyPoll}, revocations: revocations,
-		dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster, LogKind: options.LogKind, CheckServer: revocations.checkServer},
+		dialer: &transport.Dialer{
+			Credentials: credentials, Cluster: options.Cluster, LogKind: options.LogKind, CheckServer: revocations.checkServer,
+		},
 	}, nil
 }
 

@@ -58,12 +58,14 @@ has the current figures.
 | [witness-recovery](witness-recovery.md) | How do witnesses recover without any disk, or over a slow link? |
 | **Connections** | |
 | [tls](tls.md) | What do 3,000 simultaneous handshakes cost, and what goes ahead of them? |
+| [learned-revocations](learned-revocations.md) | How do clients learn of revocations, and when must an authority not sign? |
 | [certificates](certificates.md) | Where does an identity live, and how is it renewed and revoked? |
 | [authority](authority.md) | Who may speak for the cluster? |
 | [protocol-version-2](protocol-version-2.md) | How are bytes checked from the client on, and how can the protocol grow? |
 | [dialing](dialing.md) | How does a dial survive a slow nameserver, and reach the link emulator? |
 | [control-connections](control-connections.md) | How are a killed process and a healed partition detected quickly? |
 | **Clients** | |
+| [conditional-append-cursors](conditional-append-cursors.md) | What does a condition mean once offsets were reused? |
 | [client-producer](client-producer.md) | How does the Go client pipeline, retry, and tell refused from unknown? |
 | [failover-time](failover-time.md) | Where does a change of primary spend its time? |
 | [client-failover](client-failover.md) | How do 3,000 clients follow a failover? |
@@ -84,6 +86,7 @@ has the current figures.
 | [postgres-serve](postgres-serve.md) | How is the log served to PostgreSQL standbys? |
 | **Operations** | |
 | [status-and-guards](status-and-guards.md) | How does `status` work without a majority, and which changes are refused? |
+| [diagnoses-need-evidence](diagnoses-need-evidence.md) | When may `status` name a cause? |
 | [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
 | **Testing and measurement** | |
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
@@ -151,6 +154,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The committer could block in `statx`](bugs/bug-committer-calls-statx.md)
 - [A restored cluster was complete before it had copied its ancestor's older log](bugs/bug-complete-before-older-log-is-copied.md)
 - [A complete recovery without `wal_keep_size` was refused](bugs/bug-complete-recovery-cannot-prove.md)
+- [A conditional append passed after an override had replaced the records](bugs/bug-condition-passes-after-override.md)
 - [A corrected default hid the connections that still had it](bugs/bug-connection-keeps-async-default.md)
 - [A stored append matched ErrRefused](bugs/bug-context-cause-matches-as-outcome.md)
 - [A corrected setting counted before the server's processes had applied it](bugs/bug-correction-counts-before-it-applies.md)
@@ -169,7 +173,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A detached receiver's outdated exception makes the fence refuse](bugs/bug-detached-receiver-keeps-corrected-exception.md)
 - [`disk_filling` alternated with OK](bugs/bug-disk-forecast-alternates.md)
 - [`disk_full` named a command that frees nothing](bugs/bug-disk-full-omits-the-archives-hold.md)
-- [The disk of a remote standby is blamed for its distance (open)](bugs/bug-distance-is-blamed-on-the-disk.md)
+- [The disk of a remote standby was blamed for its distance](bugs/bug-distance-is-blamed-on-the-disk.md)
 - [The doublewrite file could keep a small volume full](bugs/bug-doublewrite-growth.md)
 - [A dropped or renamed role hid connections with an asynchronous default](bugs/bug-dropped-or-renamed-role-hides-connections.md)
 - [The scan for damage accepted a batch inside a record](bugs/bug-embedded-batch.md)

@@ -26,6 +26,7 @@ The hard part is the bare offset of existing programs. The configuration's `Reus
 | End it after some time | A writer that stores its offset can start at any time. |
 | Let a certificate pass once it has read the new record | Replicas of an application share a certificate, and one of them can be stale. |
 | Let the Go client attach the term of the last record that any of its readers returned | A reader for another purpose would vouch for a stale writer. |
+| Mark no range for `--trust-disks` | It loses records if a disk was restored, which the cluster cannot tell. A refusal is the smaller harm. |
 | Never reuse offsets | Offsets are dense, and readers depend on that. |
 | Mark the range by the override's term | A second override can appoint the abandoned log, whose terms are lower. |
 

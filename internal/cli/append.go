@@ -48,9 +48,8 @@ that some more may be.
 	}
 	flags := command.Flags()
 	flags.Var(&job.timeout, "timeout", "fail when records are waiting and none is saved or being uploaded for this long")
-	flags.Func("after", "append only if the log ends with the record of this `cursor` and no other writer interleaves", func(text string) error {
-		return job.after.UnmarshalText([]byte(text))
-	})
+	flags.Func("after", "append only if the log ends with the record of this `cursor` and no other writer interleaves",
+		func(text string) error { return job.after.UnmarshalText([]byte(text)) })
 	flags.Uint64("expected-offset", 0, "like --after, for the first record's `offset`; refused if an override may have reused offsets")
 	flags.Var(&job.format, "format", "how stdin separates records: "+framing.Names)
 	flags.BoolVar(&job.isAtomic, "atomic", false, "store all records, at consecutive offsets, or none")

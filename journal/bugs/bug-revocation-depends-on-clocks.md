@@ -1,5 +1,7 @@
 # A revocation by name missed a certificate from a clock that was ahead
 
+The comparison by time under "Still open" [was removed](../learned-revocations.md).
+
 - **Found by:** reading, after a model tester's report of [revocations without effect](bug-revocation-without-effect.md).
 - **Symptom:** a certificate from a copy of the authority kept working after `cert revoke NAME` if its time of issue was still in the future.
   A revocation was also reported as already done if the previous one of that name came from a clock that was ahead.

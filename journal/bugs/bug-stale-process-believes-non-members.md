@@ -1,5 +1,7 @@
 # A client or process with stale files believes servers that are not members (partly open)
 
+Clients and empty processes now [learn revocations and removals](../learned-revocations.md), which leaves of "Still open" only the case in which no other server answers.
+
 - **Found by:** a model that read the journal and the documents.
 - **Symptom:** a process that had been isolated for 5 s accepted a configuration, and so a trim, from a witness certificate that was never added. One with an empty disk believes a removed
   witness that its file lists, and a client a revoked server that its context does not list.

@@ -96,7 +96,8 @@ func TestEmptyNodeRefusesAWitnessThatItsSeedReportsAsRemoved(t *testing.T) {
 	require.NoError(t, err)
 	policy := topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})
 	policy.SyncStandbys = 0
-	configuration, err := topology.NewGenesis(process.Cluster, []topology.Member{{Name: "main-1", Site: "main", Address: w.nodeAddress, SyncEligible: true}},
+	members := []topology.Member{{Name: "main-1", Site: "main", Address: w.nodeAddress, SyncEligible: true}}
+	configuration, err := topology.NewGenesis(process.Cluster, members,
 		[]topology.Witness{{Name: process.Name, Site: "main", Address: process.Address}}, policy)
 	require.NoError(t, err)
 	configuration.RemovedWitnesses = []string{"former"}

@@ -43,7 +43,8 @@ func TestConditionOfAWriterThatSawLostRecordsFails(t *testing.T) {
 			stale := c.addWriter()
 			stale.staleTip, stale.usesCursor = lostTip, func(*call) bool { return usesCursor }
 			err := c.awaitCall(stale.submitCall(true))
-			c.require(errors.Is(err, &wire.Error{Code: wire.CodeDiverged}), "with usesCursor %t, the error is %v, expected diverged", usesCursor, err)
+			isDiverged := errors.Is(err, &wire.Error{Code: wire.CodeDiverged})
+			c.require(isDiverged, "with usesCursor %t, the error is %v, expected diverged", usesCursor, err)
 		}
 		current := c.addWriter()
 		for _, usesCursor := range []bool{true, false} { // The bare offset follows the writer's own append.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,20 +114,28 @@ func TestDistanceOfARemoteStandbyIsNotBlamedOnItsDisk(t *testing.T) {
 		useSteadyLoad(p)
 		p.syncLatency = 4 * time.Millisecond
 	}
-	var failureCount atomic.Uint64
-	runFilteredScenario(t, configure, func(c *scenario) {
+	runScenario(t, configure, func(c *scenario) {
 		c.sync1.killProcess()
 		c.runFor(2 * time.Second)
 		for range 10 {
 			c.runFor(200 * time.Millisecond)
 			c.requireBottleneck(c.getMemberHost(c.getNewest().CommitSet[2].Member), wire.ResourceLink)
 		}
-	}, func(failure *violation) *violation {
-		if failure == nil || failureCount.Add(1) > 1+*scenarioSeedCountFlag/60 { // The known issue is rare.
-			return failure
+	})
+}
+
+// A remote standby stands in for the former primary, and its link sets the latency.
+func TestNoHealthyDiskIsBlamedAfterAFailover(t *testing.T) {
+	runScenario(t, useSteadyLoad, func(c *scenario) {
+		c.n1.killProcess()
+		c.waitForNewTerm()
+		c.waitForWrites()
+		for range 200 {
+			c.runFor(5 * time.Millisecond)
+			found := c.getPrimaryHost().getNode().getStatus().Primary.Bottleneck
+			c.require(found == nil || found.Resource != wire.ResourceDisk, "the bottleneck is %+v, expected no disk", found)
 		}
-		knownbug.AllowFailure(t, "The disk of a remote standby can be blamed for its distance", `Resource:disk .* expected the link`, failure)
-		return nil
+		c.requireBottleneck(c.getMemberHost(c.getNewest().CommitSet[2].Member), wire.ResourceLink)
 	})
 }
 

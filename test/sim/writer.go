@@ -235,6 +235,7 @@ func (c *nodeSession) handleMessage(message any) bool {
 func (c *nodeSession) serveAppend(appended wire.Append) {
 	n := c.node
 	pending := &nodeAppend{nodeSession: c, query: n.startOffsetQuery(), expectedOffset: appended.ExpectedOffset}
+	pending.hasCursor = appended.PreviousTerm != 0
 	request, refusal := replication.NewRequest(appended, pending)
 	if refusal != nil {
 		n.sim.fail(checkAppends, "the producer sent a malformed append: %v", refusal)
@@ -247,6 +248,7 @@ type nodeAppend struct {
 	*nodeSession
 	query          offsetQuery
 	expectedOffset ids.Offset
+	hasCursor      bool
 	isResolved     bool
 }
 
@@ -261,8 +263,9 @@ func (a *nodeAppend) resolve(result wire.AppendResult) {
 		n.sim.fail(checkLinearizable, "%s reports a conflict at the expected offset, %d", n.boot, result.Offset)
 	case result.Code == wire.CodeConflict:
 		n.checkOffsetAnswer(a.query, "conflict", result.Offset)
-	case result.Code == wire.CodeDiverged && len(n.sim.timelines) == 1:
-		n.sim.fail(checkAppends, "%s refuses an append as diverged without an override: %s", n.boot, result.Message)
+	// A primary cannot know that an override was lossless, so only a bare offset may then be refused.
+	case result.Code == wire.CodeDiverged && len(n.sim.timelines) == 1 && (a.hasCursor || n.sim.getNewest().ForcedTerm == 0):
+		n.sim.fail(checkAppends, "%s refuses an append as diverged, although no override has lost a record: %s", n.boot, result.Message)
 	case result.Code == wire.CodeOK && result.Offset < a.query.lowest:
 		n.sim.count("retry was deduplicated")
 	case result.Code != wire.CodeOK:

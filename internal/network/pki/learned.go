@@ -19,7 +19,9 @@ func (l *LearnedRevocations) Merge(revocations []topology.Revocation) (hasGrown 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, added := range normalizeSerials(revocations) {
-		index := slices.IndexFunc(l.revocations, func(known topology.Revocation) bool { return known.Serial == added.Serial && known.Name == added.Name })
+		index := slices.IndexFunc(l.revocations, func(known topology.Revocation) bool {
+			return known.Serial == added.Serial && known.Name == added.Name
+		})
 		if index < 0 {
 			l.revocations, hasGrown = append(l.revocations, added), true
 		} else if added.IssuedBefore.After(l.revocations[index].IssuedBefore) {

@@ -207,7 +207,8 @@ func TestRevocationClosesOnlyTrackedMatches(t *testing.T) {
 	for peer, isRevoked := range map[pki.Identity]bool{
 		{Name: "other", Serial: "a1", IssuedAt: now}:                      true,
 		{Name: "app", Serial: "b", IssuedAt: now.Add(-time.Microsecond)}:  true,
-		{Name: "app", Serial: "c", IssuedAt: now}:                         false,
+		{Name: "app", Serial: "d", IssuedAt: now}:                         true,
+		{Name: "app", Serial: "c", Supersedes: now}:                       false,
 		{Name: "app2", Serial: "a", IssuedAt: now.Add(-time.Microsecond)}: false,
 	} {
 		var tracked, untracked closeCounter

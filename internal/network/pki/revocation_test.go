@@ -18,7 +18,8 @@ func TestStaleConfigurationWithdrawsNoLearnedRevocation(t *testing.T) {
 	earlier, later := time.Unix(100, 0), time.Unix(200, 0)
 	var learned LearnedRevocations
 	learned.Merge([]topology.Revocation{{Name: "east-1", IssuedBefore: later}, {Serial: "0A"}})
-	require.Equal(t, "the growth by an earlier revocation", learned.Merge([]topology.Revocation{{Name: "east-1", IssuedBefore: earlier}}), false)
+	hasGrown := learned.Merge([]topology.Revocation{{Name: "east-1", IssuedBefore: earlier}})
+	require.Equal(t, "the growth by an earlier revocation", hasGrown, false)
 	require.ErrorContains(t, learned.CheckServer(Identity{Name: "east-1", Serial: "b", Supersedes: earlier}), "is revoked")
 	require.ErrorContains(t, learned.CheckServer(Identity{Name: "east-2", Serial: "a"}), "is revoked")
 	require.NoError(t, learned.CheckServer(Identity{Name: "east-1", Serial: "c", Supersedes: later}))

@@ -8,18 +8,40 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// findResource returns the cause of delay. A batch waits for up to two flushes.
+// minNamedSampleCount is how many samples every awaited standby needs before any member is named.
+const minNamedSampleCount = 3
+
+// findResource returns what the latest measurements show to be the cause of delay. A batch waits for up to two flushes.
 func (m *Member) findResource(delay time.Duration) wire.Resource {
-	if 3*m.FlushTime >= delay && m.FlushTime > m.LinkDelay {
+	switch {
+	case 3*max(m.FlushTime, m.LinkDelay) < delay:
+		return wire.ResourceUnknown
+	case m.FlushTime > m.LinkDelay:
 		return wire.ResourceDisk
+	default:
+		return wire.ResourceLink
 	}
-	return wire.ResourceLink
 }
 
-// FindBottleneck returns the member that commits wait for longest, or nil on an idle log. If
-// several are far slower than the rest, it names them all, since replacing one would gain nothing.
+// findUsualResource returns the cause of most samples. The latest flush says little about their median.
+func (m *meter) findUsualResource() wire.Resource {
+	counts := map[wire.Resource]int{}
+	for _, recent := range m.samples {
+		counts[recent.resource]++
+		if 2*counts[recent.resource] > len(m.samples) {
+			return recent.resource
+		}
+	}
+	return wire.ResourceUnknown
+}
+
+// FindBottleneck returns the member that commits wait for longest, or nil on an idle log or while one is not measured yet.
+// If several are far slower than the rest, it names them all, since replacing one would gain nothing.
 func (s *Selector) FindBottleneck(now time.Time) *wire.Bottleneck {
-	if len(s.primary.samples) < sampleCount/2 || now.Sub(s.sealedAt) > 3*measurementLifetime {
+	hasUnmeasured := slices.ContainsFunc(s.cluster.Standbys, func(m *Member) bool {
+		return m.IsAwaited && len(m.samples) < minNamedSampleCount
+	})
+	if hasUnmeasured || len(s.primary.samples) < sampleCount/2 || now.Sub(s.sealedAt) > 3*measurementLifetime {
 		return nil
 	}
 	delays := s.listDelays()
@@ -47,12 +69,11 @@ func (s *Selector) FindBottleneck(now time.Time) *wire.Bottleneck {
 // listDelays returns the median delays of the primary and the wait set, longest first.
 func (s *Selector) listDelays() []wire.Bottleneck {
 	primaryDelay := s.primary.getMedian()
-	delays := []wire.Bottleneck{{Name: s.primary.Member.Name, Resource: wire.ResourceDisk, Delay: primaryDelay}}
+	delays := []wire.Bottleneck{{Name: s.primary.Member.Name, Resource: s.primary.findUsualResource(), Delay: primaryDelay}}
 	var local []wire.Bottleneck
 	for _, m := range s.cluster.Standbys {
-		median := m.getMedian()
-		switch delay := (wire.Bottleneck{Name: m.Member.Name, Resource: m.findResource(median), Delay: median}); {
-		case !m.IsAwaited || len(m.samples) == 0:
+		switch delay := (wire.Bottleneck{Name: m.Member.Name, Resource: m.findUsualResource(), Delay: m.getMedian()}); {
+		case !m.IsAwaited:
 		case m.isLocal:
 			local = append(local, delay)
 		default:

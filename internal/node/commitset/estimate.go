@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // remoteBias is how much slower a standby of the primary's site may be, and still be chosen first.
@@ -73,8 +74,11 @@ type meter struct {
 	excess time.Duration
 }
 
-// sample holds the first and the longest delay of its interval.
-type sample struct{ delay, peak time.Duration }
+// sample holds the first and the longest delay of its interval, and the cause of the first.
+type sample struct {
+	delay, peak time.Duration
+	resource    wire.Resource
+}
 
 // RecordBatch reports that the log was sealed up to end.
 func (s *Selector) RecordBatch(now time.Time, end ids.Position) {
@@ -114,10 +118,10 @@ func (s *Selector) RecordFlush(now time.Time, m *Member, end ids.Position) {
 	m.timedEnd, m.timedSince, m.isCatchingUp = s.end, s.sealedAt, false
 }
 
-func (m *meter) addSample(now time.Time, delay time.Duration) {
+func (m *Member) addSample(now time.Time, delay time.Duration) {
 	if now.Sub(m.sampledAt) >= minStall {
 		m.samples = slices.Delete(m.samples, 0, max(0, len(m.samples)+1-sampleCount))
-		m.samples, m.sampledAt = append(m.samples, sample{delay: delay}), now
+		m.samples, m.sampledAt = append(m.samples, sample{delay: delay, resource: m.findResource(delay)}), now
 	}
 	latest := &m.samples[len(m.samples)-1]
 	latest.peak = max(latest.peak, delay)

@@ -219,7 +219,7 @@ func TestSelect(t *testing.T) {
 				m.runFor(time.Second)
 				m.freeze("b", 100*ms)
 			}
-		}, time.Second, "c a", "b has a slow link"},
+		}, time.Second, "c a", "b is slow"},
 		{"return to the site", func(m *model) { m.freeze("a b", 500*ms) }, 3 * time.Second, "c a", "r is in another site than the primary; a enters"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // IsWarm reports whether the standby should be sent unsaved log and flush it at once, although no write waits for it.
@@ -81,7 +83,10 @@ func (s *Selector) findFault(now time.Time, m *Member, next []*Member, lateCount
 	case min(wait, m.Stall) >= tolerance:
 		return fmt.Sprintf("stalled for %v", wait.Round(time.Millisecond))
 	case wait >= nextDelay+s.minGain && s.measureExcess(m, wait) > 0 && s.measureOwnExcess(now, m, next) >= maxStall+jitter:
-		return fmt.Sprintf("has a slow %s, which delays commits by %v", m.findResource(wait), wait.Round(time.Millisecond))
+		if resource := m.findResource(wait); resource != wire.ResourceUnknown {
+			return fmt.Sprintf("has a slow %s, which delays commits by %v", resource, wait.Round(time.Millisecond))
+		}
+		return fmt.Sprintf("is slow, which delays commits by %v", wait.Round(time.Millisecond))
 	default:
 		return ""
 	}

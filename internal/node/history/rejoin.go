@@ -8,6 +8,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/units"
 )
 
 var (
@@ -99,7 +100,9 @@ func (r *Rejoin) Advance(now time.Time, saved ids.Position, s *Standby, roundTri
 			r.testDuration = 2 * test.deadline.Sub(test.startedAt)
 		}
 		delay := testBackoff.GetNextDelay(r.testDelay)
-		r.deferTest(now, saved, delay, fmt.Sprintf("its link is too slow to catch up, and is tested again after %v", delay))
+		r.deferTest(now, saved, delay, fmt.Sprintf("a test transfer was too slow to catch up, which needs %s/s; "+
+			"its link, or busy processors on either node, can cause that, and the test is repeated after %v",
+			units.FormatBytes(int64(requiredRateFactor*test.writeBytesPerSecond)), delay))
 	}
 	return r.hasPassed
 }

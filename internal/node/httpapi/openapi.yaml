@@ -680,7 +680,12 @@ components:
           description: What sets the commit latency. Null unless the log was written to lately.
           properties:
             name: {type: string}
-            resource: {type: string, enum: [disk, link]}
+            resource: {type: string, enum: [disk, link, unknown], description: "unknown if neither flush times nor round trips explain the delay."}
+            cause: {type: string, description: "The whole account in words, such as: the disk of main-2."}
+            slow_disks:
+              type: array
+              items: {type: object, properties: {name: {type: string}, flush_seconds: {type: number}}}
+              description: The standbys of the primary's site whose slow disks make commits wait for a remote one.
             seconds: {type: number, description: Median time until a batch is durable there.}
             next_seconds: {type: number, description: The same for the next slowest member that is not in others.}
             others: {type: array, items: {type: object}, description: "Further members that are far slower than the rest, with the same four fields."}
@@ -773,6 +778,8 @@ components:
       properties:
         name: {type: string}
         certificate_expiry: {type: string, format: date-time}
+        protocol: {type: integer, description: The version of its protocol between nodes and witnesses. Absent up to version 5.}
+        incompatible_peers: {type: object, additionalProperties: {type: integer}, description: The versions of the peers that it has refused for theirs.}
         presenter: {type: string, description: "The result of find_serial, if there is one."}
         memory_backed: {type: boolean, description: The data directory is on a file system such as tmpfs.}
         configuration: {$ref: "#/components/schemas/Configuration"}

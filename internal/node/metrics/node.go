@@ -77,7 +77,7 @@ var lossGauges = newGaugeGroup(nil, []gauge[[]topology.Loss]{
 })
 
 var bottleneckGauges = newGaugeGroup([]string{"member", "resource"}, []gauge[*wire.Bottleneck]{
-	{"primary_bottleneck_seconds", "Median time until a batch is durable on the member that commits wait for longest, and on each further outlier. resource is disk or link. The labels are empty on an idle log.",
+	{"primary_bottleneck_seconds", "Median time until a batch is durable on the member that commits wait for longest, and on each further outlier. resource is disk, link or unknown. The labels are empty on an idle log.",
 		func(b *wire.Bottleneck) float64 { return b.Delay.Seconds() }},
 	{"primary_bottleneck_outlier", "1 if that member needs twice as long as the healthy ones, and 10 ms more.",
 		func(b *wire.Bottleneck) float64 { return convertBool(b.IsOutlier()) }},
@@ -114,7 +114,7 @@ var standbyGauges = newGaugeGroup([]string{"member"}, []gauge[*wire.StandbyStatu
 })
 
 var throttleGauges = newGaugeGroup([]string{"member", "reason"}, []gauge[*wire.StandbyStatus]{
-	{"standby_held_back", "1 while the standby is held back so that commits do not wait. The reason is network, primary_disk or own_disk.",
+	{"standby_held_back", "1 while the standby is held back so that commits do not wait. The reason is the scheduler that holds it back: network, primary_disk or own_disk.",
 		func(s *wire.StandbyStatus) float64 { return convertBool(s.Throttle != "") }},
 })
 

@@ -53,6 +53,7 @@ func buildStatus(configuration *topology.Configuration, replies replySet, now ti
 	slices.SortStableFunc(status.Members, func(left, right MemberStatus) int {
 		return cmp.Or(cmp.Compare(rankRole(left.Role), rankRole(right.Role)), cmp.Compare(left.Site, right.Site))
 	})
+	status.explainBottleneck()
 	status.addForecasts()
 	status.Database = describeDatabase(status, replies)
 	status.Archive = describeArchive(status)

@@ -96,7 +96,9 @@ func NewClientWithCredentials(clientContext *config.Context, credentials *pki.Cr
 // NewClientWithHTTP returns a client that sends its requests with httpClient.
 // One live process among seeds is enough to find all the others.
 func NewClientWithHTTP(httpClient *http.Client, cluster ids.ClusterID, seeds []wire.Endpoint) *Client {
-	return &Client{ReplyTimeout: DefaultReplyTimeout, cluster: cluster, seeds: seeds, http: httpClient, revocations: new(pki.LearnedRevocations)}
+	return &Client{
+		ReplyTimeout: DefaultReplyTimeout, cluster: cluster, seeds: seeds, http: httpClient, revocations: new(pki.LearnedRevocations),
+	}
 }
 
 // GetHTTPClient returns the authenticated client, for other endpoints.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -20,7 +21,20 @@ type Bottleneck struct {
 	NextSeconds float64 `json:"next_seconds"`
 	// Others are the further members that are far slower than the rest.
 	Others []*Bottleneck `json:"others,omitempty"`
+	// SlowDisks are the standbys of the primary's site whose disks keep them from replacing Name, a remote one.
+	SlowDisks []SlowDisk `json:"slow_disks,omitempty"`
+	// Cause is all of that in words, such as "the disk of main-2". It is empty in Others.
+	Cause string `json:"cause,omitempty"`
 }
+
+// SlowDisk is a standby, and the duration of its latest flushes.
+type SlowDisk struct {
+	Name         string  `json:"name"`
+	FlushSeconds float64 `json:"flush_seconds"`
+}
+
+// minSlowFlush keeps a busy disk, or the long flush of a standby that writes in bulk, from counting as slow.
+const minSlowFlush = 25 * time.Millisecond
 
 func newBottleneck(reported *wire.Bottleneck) *Bottleneck {
 	if reported == nil {
@@ -33,14 +47,51 @@ func newBottleneck(reported *wire.Bottleneck) *Bottleneck {
 	return found
 }
 
-// String describes the bottleneck as "1.2ms, set by the disk of main-2".
-func (b *Bottleneck) String() string {
-	var causes []string
-	for _, slow := range b.listMembers() {
-		causes = append(causes, fmt.Sprintf("the %s of %s", slow.Resource, slow.Name))
+// explainBottleneck completes the bottleneck, once the members are known.
+func (s *Status) explainBottleneck() {
+	b := s.Bottleneck
+	if b == nil {
+		return
 	}
-	return formatLatency(b.Seconds) + ", set by " + strings.Join(causes, " and ")
+	var causes, disks []string
+	for _, slow := range b.listMembers() {
+		causes = append(causes, slow.describeResource(slow.Name))
+	}
+	b.Cause, b.SlowDisks = strings.Join(causes, " and "), s.listSlowDisks()
+	for _, slow := range b.SlowDisks {
+		disks = append(disks, fmt.Sprintf("the slow disk of %s (%s for a flush)", slow.Name, formatLatency(slow.FlushSeconds)))
+	}
+	if len(disks) > 0 {
+		b.Cause = strings.Join(disks, " and ") + ", so that commits wait for " + b.Cause + " instead"
+	}
 }
+
+// listSlowDisks returns the local standbys that would be synchronous in place of a remote bottleneck, but flush more slowly than its link.
+func (s *Status) listSlowDisks() (disks []SlowDisk) {
+	standIn, primary := s.FindMember(s.Bottleneck.Name), s.FindMember(s.Primary)
+	if standIn == nil || standIn.Site == primary.Site || s.Bottleneck.Resource != wire.ResourceLink {
+		return nil
+	}
+	for _, member := range s.Members {
+		view := s.findStandbyView(member.ID)
+		isSpare := member.Site == primary.Site && member.Role == topology.RoleAsync && s.Configuration.FindMember(member.ID).CanEnterCommitSet()
+		if isSpare && view != nil && view.Connected && view.FlushTime >= minSlowFlush && 2*view.FlushTime.Seconds() > s.Bottleneck.Seconds {
+			disks = append(disks, SlowDisk{Name: member.Name, FlushSeconds: view.FlushTime.Seconds()})
+		}
+	}
+	return disks
+}
+
+// describeResource names only the member if no measurement shows the cause.
+func (b *Bottleneck) describeResource(member string) string {
+	if b.Resource == wire.ResourceUnknown {
+		return member
+	}
+	return fmt.Sprintf("the %s of %s", b.Resource, member)
+}
+
+// String describes the bottleneck as "1.2ms, set by the disk of main-2".
+func (b *Bottleneck) String() string { return formatLatency(b.Seconds) + ", set by " + b.Cause }
 
 func (b *Bottleneck) listMembers() []*Bottleneck {
 	return append([]*Bottleneck{b}, b.Others...)
@@ -61,7 +112,14 @@ func (l *findingList) diagnoseLatency(status *Status) {
 				member.Name, view.RemainingProbation.Truncate(time.Second)+time.Second)
 		}
 	}
-	if status.Bottleneck == nil || !status.Writable || !status.primary.Primary.Bottleneck.IsOutlier() {
+	if status.Bottleneck == nil || !status.Writable {
+		return
+	}
+	for _, slow := range status.Bottleneck.SlowDisks {
+		l.add(SeverityWarning, "slow_disk", "", "a flush on %s takes %s, so writes wait for the remote standby %s instead; repair that disk",
+			slow.Name, formatLatency(slow.FlushSeconds), status.Bottleneck.Name)
+	}
+	if !status.primary.Primary.Bottleneck.IsOutlier() {
 		return
 	}
 	outliers := status.Bottleneck.listMembers()
@@ -73,18 +131,19 @@ func (l *findingList) diagnoseLatency(status *Status) {
 func (l *findingList) diagnoseOutlier(status *Status, found *Bottleneck, outliers []*Bottleneck) {
 	slow, primary := status.FindMember(found.Name), status.FindMember(status.Primary)
 	effect := fmt.Sprintf("makes commits take %s, where healthy members need %s", formatLatency(found.Seconds), formatLatency(found.NextSeconds))
+	standby := found.describeResource("the synchronous standby " + found.Name)
 	switch {
 	case slow == nil || primary == nil:
 	case slow == primary:
 		l.add(SeverityWarning, "slow_primary", suggestSwitchover(status, outliers),
-			"the %s of the primary %s %s; a slow primary is never replaced automatically", found.Resource, found.Name, effect)
+			"%s %s; a slow primary is never replaced automatically", found.describeResource("the primary "+found.Name), effect)
 	case slow.Site != primary.Site && found.Resource == wire.ResourceLink: // Another finding covers a remote standby's distance.
 	case isOutlier(outliers, primary.Name):
 		l.add(SeverityWarning, "slow_standby", suggestSwitchover(status, outliers),
-			"the %s of the synchronous standby %s %s; replacing it gains nothing while the primary is slow too", found.Resource, found.Name, effect)
+			"%s %s; replacing it gains nothing while the primary is slow too", standby, effect)
 	default:
 		l.add(SeverityWarning, "slow_standby", "epochlog standby add NAME --site "+primary.Site+" --address HOST:PORT",
-			"the %s of the synchronous standby %s %s, and no faster standby has replaced it; repair it, or add one", found.Resource, found.Name, effect)
+			"%s %s, and no faster standby has replaced it; repair it, or add one", standby, effect)
 	}
 }
 

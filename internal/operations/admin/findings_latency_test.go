@@ -38,3 +38,27 @@ func TestEverySlowMemberIsNamedAndNoneIsSuggestedAsThePrimary(t *testing.T) {
 	}
 	expectContains(t, cluster.getStatus().Bottleneck.String(), "400ms, set by the disk of main-2 and the disk of main-1")
 }
+
+func TestSlowDiskBehindARemoteStandInIsNamed(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.configuration.CommitSet[2].Member = cluster.configuration.FindMemberByName("east-1").ID
+	cluster.processes["main-1"].Node.Primary.Bottleneck = &wire.Bottleneck{
+		Name: "east-1", Resource: wire.ResourceLink, Delay: 40 * time.Millisecond, NextDelay: time.Millisecond,
+	}
+	expectEqual(t, "the cause with healthy disks", "the link of east-1", cluster.getStatus().Bottleneck.Cause)
+
+	cluster.getView("main-3").FlushTime = 100 * time.Millisecond
+	status := cluster.getStatus()
+	expectContains(t, status.Bottleneck.String(), "set by the slow disk of main-3 (100ms for a flush)")
+	expectContains(t, requireFinding(t, status.Findings, "slow_disk").Message, "main-3 takes 100ms")
+}
+
+func TestUnexplainedDelayNamesOnlyTheMember(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.processes["main-1"].Node.Primary.Bottleneck = &wire.Bottleneck{
+		Name: "main-1", Resource: wire.ResourceUnknown, Delay: 40 * time.Millisecond, NextDelay: time.Millisecond,
+	}
+	status := cluster.getStatus()
+	expectEqual(t, "the description", "40ms, set by main-1", status.Bottleneck.String())
+	expectContains(t, requireFinding(t, status.Findings, "slow_primary").Message, "the primary main-1 makes commits take 40ms")
+}

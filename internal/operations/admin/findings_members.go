@@ -91,7 +91,8 @@ func (l *findingList) diagnoseCopy(status *Status, member *MemberStatus) {
 		l.add(SeverityWarning, "no_progress", "", "%s has %s to copy, and no progress has been measured yet", member.Name, remaining)
 	default:
 		l.add(gradeHold(member), "not_gaining", removeStandbyCommand+member.Name,
-			"%s cannot gain on the primary: it receives %s while the log grows by %s%s; give it a faster link or disk, or retire it",
+			"%s cannot gain on the primary: it receives %s while the log grows by %s%s; "+
+				"check its link, its disk and both nodes' processors, or retire it",
 			member.Name, rate, FormatRate(*status.WriteBytesPerSecond), describeHold(member))
 	}
 }

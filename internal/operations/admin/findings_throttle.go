@@ -15,22 +15,26 @@ func (l *findingList) addThrottled(status *Status, throttle wire.Throttle, membe
 	for index, member := range members {
 		names[index] = member.Name
 	}
+	// The schedulers see only that commits or writes get slower, so the finding lists what can cause that, and asserts none of it.
 	var remedy, command string
-	cause := "the network of " + status.Primary + " cannot carry every copy" + describeShortfall(status, members)
+	observation := "the round trips of the commits of " + status.Primary + " have risen" + describeShortfall(status, members)
+	const networkCauses = "a full network, jitter or busy processors can cause that; if its interface or link is full, "
 	switch policy := status.Configuration.Policy; {
 	case throttle == wire.ThrottleOwnDisk:
-		cause, remedy, command = "another process is using the standby's disk", "give the standby a disk of its own, or retire it", removeStandbyCommand+worst.Name
+		observation = "the standby's own writes have slowed"
+		remedy, command = "look for another user of its disk, and give it a disk of its own, or retire it", removeStandbyCommand+worst.Name
 	case throttle == wire.ThrottlePrimaryDisk:
-		cause, remedy = "the disk of "+status.Primary+" is busy with commits", "give it a faster disk"
+		observation = "it must be read from the disk of " + status.Primary + ", whose flushes have slowed"
+		remedy = "if that disk is fully used, give it a faster one"
 	case policy.ForbidsAutomaticRelay && !policy.SiteRelay:
-		remedy, command = "allow relays", "epochlog policy set automatic_relay true"
+		remedy, command = networkCauses+"allow relays", "epochlog policy set automatic_relay true"
 	case !policy.WANCompression:
-		remedy, command = "compress the log, or give it a faster interface or link", "epochlog policy set wan_compression true"
+		remedy, command = networkCauses+"compress the log, or get a faster one", "epochlog policy set wan_compression true"
 	default: // With relays, only the removal of a site's last standby would save a copy.
-		remedy = "relays send each site one copy, so give it a faster interface or link"
+		remedy = networkCauses + "get a faster one, since relays already send each site only one copy"
 	}
 	l.add(gradeHold(worst), "held_back", command, "log for %s is held back so that commits do not wait, because %s%s; %s",
-		formatNames(names), cause, describeHold(worst), remedy)
+		formatNames(names), observation, describeHold(worst), remedy)
 }
 
 // describeShortfall says by how much the copies that the primary itself sends trail the write rate.
@@ -44,5 +48,5 @@ func describeShortfall(status *Status, members []*MemberStatus) string {
 	if bytesPerSecond == 0 {
 		return ""
 	}
-	return ", and is " + units.FormatBytes(bytesPerSecond) + "/s of log short"
+	return ", and the copies are " + units.FormatBytes(bytesPerSecond) + "/s of log short"
 }

@@ -19,7 +19,7 @@ func TestStandbysThatAreHeldBackShareOneFinding(t *testing.T) {
 	expectEqual(t, "throttle", wire.ThrottleNetwork, status.FindMember("east-1").Throttle)
 	finding := requireFinding(t, status.Findings, "held_back")
 	expectContains(t, finding.Message, "log for east-1, east-2 is held back")
-	expectContains(t, finding.Message, "cannot carry every copy")
+	expectContains(t, finding.Message, "a full network, jitter or busy processors can cause that")
 	expectEqual(t, "command", "epochlog policy set automatic_relay true", finding.Command)
 }
 
@@ -31,6 +31,6 @@ func TestNoStandbyIsRetiredForACopyThatItsRelaySends(t *testing.T) {
 	}
 	status := cluster.getStatus()
 	finding := requireFinding(t, status.Findings, "held_back")
-	expectContains(t, finding.Message, "is "+units.FormatBytes(*status.WriteBytesPerSecond-10*units.MiB)+"/s of log short")
+	expectContains(t, finding.Message, "are "+units.FormatBytes(*status.WriteBytesPerSecond-10*units.MiB)+"/s of log short")
 	expectEqual(t, "command", "", finding.Command)
 }

@@ -77,7 +77,8 @@ func (s *Status) explainProtocolMismatch() {
 	}
 	var findings findingList
 	findings.add(severity, "protocol_mismatch", "",
-		"%sprocesses that run cannot talk to each other, because their protocols differ (%s); install the newer release on every host, and restart its processes",
+		"%sprocesses that run cannot talk to each other, because their protocols differ (%s); "+
+			"install the newer release on every host, and restart its processes",
 		consequence, s.protocols)
 	isExplained := func(finding Finding) bool { return slices.Contains(codesOfLostContact, finding.Code) }
 	s.Findings = sortFindings(append(findings, slices.DeleteFunc(s.Findings, isExplained)...))
@@ -86,6 +87,7 @@ func (s *Status) explainProtocolMismatch() {
 // warnOfProtocolMismatch belongs in the plan of every override.
 func (p planner) warnOfProtocolMismatch() {
 	if p.status.protocols != "" {
-		p.addRisk("running processes are silent because their protocols differ (%s); upgrade them instead, which loses nothing", p.status.protocols)
+		p.addRisk("running processes are silent because their protocols differ (%s); upgrade them instead, which loses nothing",
+			p.status.protocols)
 	}
 }

@@ -35,5 +35,5 @@ func TestProcessOfAnotherProtocolIsNotTakenForDown(t *testing.T) {
 	}
 	plan, err := PlanWitnessOverride(status, false)
 	require.NoError(t, err)
-	require.Equal(t, "whether the override's plan names the mismatch", strings.Contains(strings.Join(plan.Risks, "\n"), "protocols differ"), true)
+	expectContains(t, strings.Join(plan.Risks, "\n"), "protocols differ")
 }

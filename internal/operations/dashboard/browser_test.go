@@ -152,6 +152,19 @@ func TestPageShowsNothingStaleAsCurrent(t *testing.T) {
 	b.waitForText("does not answer", append(currentFacts, "Error")...)
 }
 
+// The median of the fake cluster is 2 ms.
+func TestBottleneckIsNamedOnlyIfItExplainsTheMedian(t *testing.T) {
+	setBottleneck := func(seconds float64) func(*admin.Status) {
+		return func(status *admin.Status) {
+			status.Writable, status.Bottleneck = true, &admin.Bottleneck{Seconds: seconds, Cause: "the disk of " + markup}
+		}
+	}
+	b := openDashboard(t, 1400, setBottleneck(0.0015), neverStaleScript)
+	b.waitForText("set by the disk of " + markup)
+	b.adjustStatus(setBottleneck(0.0001))
+	b.waitForText("p50 2", "set by")
+}
+
 func TestPageNoticesASamplerThatHangs(t *testing.T) {
 	b := openDashboard(t, 1400, acceptWrites)
 	b.waitForText("Accepted")

@@ -116,7 +116,8 @@ func (m *model) submit() {
 		}
 		done(offset, err)
 	}
-	m.producer.Enqueue(submitted.stream, wire.Condition{ExpectedOffset: submitted.expectedOffset}, records, OffsetCallback(complete), func(err error) {
+	condition := wire.Condition{ExpectedOffset: submitted.expectedOffset}
+	m.producer.Enqueue(submitted.stream, condition, records, OffsetCallback(complete), func(err error) {
 		if err != nil {
 			done(0, err)
 		}

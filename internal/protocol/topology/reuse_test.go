@@ -19,7 +19,8 @@ func TestReusedRangeStartsWhereTheAppointeeMayDiverge(t *testing.T) {
 		appointee := Process{Member: 1, Boot: "boot"}
 		report := Report{Process: appointee, Confirmed: true, LastTerm: test.lastTerm, Saved: ids.Point{Offset: 15}}
 		next := &Configuration{CommitSet: []Process{appointee}, ForcedEnd: ids.Point{Offset: 20}, ReusedOffset: &test.earlier}
-		next.markReusedOffsets(&Configuration{Term: 9, ForcedTerm: 5}, Change{Kind: KindAllowDataLoss, Evidence: &Evidence{Reports: []Report{report}}})
+		override := Change{Kind: KindAllowDataLoss, Evidence: &Evidence{Reports: []Report{report}}}
+		next.markReusedOffsets(&Configuration{Term: 9, ForcedTerm: 5}, override)
 		if *next.ReusedOffset != test.expected {
 			t.Errorf("%s: ReusedOffset is %d, expected %d", name, *next.ReusedOffset, test.expected)
 		}

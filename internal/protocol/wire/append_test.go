@@ -14,7 +14,8 @@ func removeFields(frame []byte, fixedBytes int) []byte {
 func TestAppendAndResultWithoutCursorFieldsAreParsed(t *testing.T) {
 	sent := Append{ExpectedOffset: 7, PreviousTerm: 3, PreviousCluster: 5, Payload: []byte("\x01a")}
 	request, err := ParseAppend(removeFields(sent.AppendFrame(nil), 54))
-	if err != nil || request.ExpectedOffset != 7 || request.PreviousTerm != 0 || request.PreviousCluster != 0 || string(request.Payload) != "\x01a" {
+	if err != nil || request.ExpectedOffset != 7 || request.PreviousTerm != 0 || request.PreviousCluster != 0 ||
+		string(request.Payload) != "\x01a" {
 		t.Errorf("parsed %+v, %v; expected the bare offset 7 and the payload", request, err)
 	}
 	result, err := ParseAppendResult(removeFields((&AppendResult{Offset: 7, Term: 3, Message: "text"}).AppendFrame(nil), 42))

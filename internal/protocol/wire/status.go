@@ -90,6 +90,8 @@ type Resource string
 const (
 	ResourceDisk Resource = "disk"
 	ResourceLink Resource = "link"
+	// ResourceUnknown says that neither flush times nor round trips explain the delay, as when the node is short of processor time.
+	ResourceUnknown Resource = "unknown"
 )
 
 // Bottleneck names what sets the commit latency: the member of the wait set, or the

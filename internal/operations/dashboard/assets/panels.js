@@ -16,7 +16,7 @@ import { UNKNOWN, formatBytes, formatCount, formatSeconds, formatTimestamp } fro
  * @typedef {{code: string, severity: string, message: string, command?: string}} Finding
  * @typedef {{cluster: string, time: string, epoch: number, term: number, primary: string, writable: boolean, reason: string,
  *   saved_offset: OptionalNumber, write_bytes_per_second: OptionalNumber, witness_majority: boolean,
- *   bottleneck: {name: string, resource: string}|null, members: Member[], witnesses: Witness[], findings: Finding[]|null}} Status
+ *   bottleneck: {seconds: number, cause: string}|null, members: Member[], witnesses: Witness[], findings: Finding[]|null}} Status
  * @typedef {{epoch: number, term: number, summary: string, change: {time?: string, actor?: string, reason?: string}}} HistoryEntry
  */
 
@@ -46,6 +46,15 @@ function renderWrites(status) {
 /** @type {() => HTMLElement[]} */
 export const renderUnknownSummary = () => [createTile("Writes", "Unknown", "no current data", "critical")];
 
+/**
+ * Names the bottleneck only if it accounts for the median. Just after a failover, that is mostly the wait for the new primary.
+ * @type {(median: number|undefined, bottleneck: Status["bottleneck"]) => string}
+ */
+function describeMedianLatency(median, bottleneck) {
+  const isExplained = bottleneck != null && median != null && median <= 3 * bottleneck.seconds;
+  return `p50 ${formatSeconds(median)}${isExplained ? `, set by ${bottleneck.cause}` : ""}`;
+}
+
 /** @type {(status: Status, sample: Sample) => HTMLElement[]} */
 export function renderSummary(status, sample) {
   const voters = status.witnesses.filter((witness) => !witness.learner);
@@ -56,7 +65,7 @@ export function renderSummary(status, sample) {
     createTile("Records per second", formatCount(sample.records_per_second),
       status.write_bytes_per_second == null ? UNKNOWN : `${formatBytes(status.write_bytes_per_second)}/s`),
     createTile("Commit latency, p99", formatSeconds(sample.latency_seconds?.p99),
-      `p50 ${formatSeconds(sample.latency_seconds?.p50)}${status.bottleneck ? `, set by the ${status.bottleneck.resource} of ${status.bottleneck.name}` : ""}`),
+      describeMedianLatency(sample.latency_seconds?.p50, status.bottleneck)),
     createTile("Saved offset", formatCount(status.saved_offset), status.saved_offset == null ? "not confirmed" : "confirmed by the primary"),
     createTile("Epoch", `${status.witness_majority ? "" : "≥ "}${status.epoch}`, isConfirmed(status) ? `term ${status.term}` : "term not confirmed"),
     createTile("Witnesses voting", `${votingCount} of ${voters.length}`,
