@@ -58,6 +58,7 @@ A node that still knows an earlier archive at the same URL has an agreed ID too.
 ## What was wrong on the way
 
 - The primary first called a report held before it had added that report to the set that it compared with the configuration. The simulator's scenarios passed, because the commit followed within a tick; a unit test that withholds the commit failed.
+- A recorded restoration still took its log out of `Archive.Released`, as before. But a member can have that log again while the archive does not, and it then counted as missing. One of 2,500 seeds showed it; only a settlement removes a range now.
 - The first bound for a release was 256 ranges, which no change can carry.
 
 ## Checks

@@ -113,7 +113,7 @@ func recordLoss(c *Configuration, change Change) error {
 }
 
 func recordRestoration(c *Configuration, change Change) error {
-	c.Losses, c.Archive.Released = slices.Clone(c.Losses), c.Archive.Released.Subtract(ids.NewRangeSet(change.Restored...))
+	c.Losses = slices.Clone(c.Losses)
 	for index := range c.Losses {
 		loss := &c.Losses[index]
 		loss.Restored = loss.Restored.Union(loss.Ranges.Intersect(ids.NewRangeSet(change.Restored...)))

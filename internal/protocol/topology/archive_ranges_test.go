@@ -1,0 +1,51 @@
+package topology
+
+import (
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// makeArchiveRanges takes the first offset and the end of each range. A record has 10 bytes.
+func makeArchiveRanges(bounds ...ids.Offset) (ranges ids.RangeSet) {
+	makePoint := func(offset ids.Offset) ids.Point { return ids.Point{Position: ids.Position(10 * offset), Offset: offset} }
+	for index := 0; index < len(bounds); index += 2 {
+		ranges = append(ranges, ids.Range{First: makePoint(bounds[index]), End: makePoint(bounds[index+1])})
+	}
+	return ranges
+}
+
+// The archive still lacks that log, and the member is free to release it.
+func TestLogThatReturnsToAMemberStaysReleased(t *testing.T) {
+	released := makeArchiveRanges(10, 20)
+	configuration := &Configuration{Archive: Archive{StartOffset: 20, Released: released}}
+	require.NoError(t, recordRestoration(configuration, Change{Restored: released}))
+	require.Equal(t, "Released", configuration.Archive.Released, released)
+}
+
+func TestOverrideKeepsTheArchivesRangesBeforeItsFork(t *testing.T) {
+	archive := Archive{StartOffset: 40, Released: makeArchiveRanges(0, 5, 20, 40), Suspected: makeArchiveRanges(10, 15, 35, 40)}
+	archive.truncate(makeArchiveRanges(0, 30).GetEnd())
+	require.Equal(t, "archive", archive, Archive{StartOffset: 30, Released: makeArchiveRanges(0, 5, 20, 30), Suspected: makeArchiveRanges(10, 15)})
+}
+
+func TestPendingReleasesAreBounded(t *testing.T) {
+	configuration := &Configuration{Policy: Policy{Archive: ArchivePolicy{URL: "s3://bucket"}}}
+	release := func(index ids.Offset) error {
+		return skipArchive(configuration, Change{Kind: KindSkipArchive, Offset: 1000, Lost: makeArchiveRanges(2*index, 2*index+1)})
+	}
+	for index := range ids.Offset(MaxReleasedRanges) {
+		require.NoError(t, release(index))
+	}
+	require.ErrorIs(t, release(0), ErrAlreadyDone)
+	require.ErrorContains(t, release(MaxReleasedRanges), "repair the store first")
+}
+
+func TestOnlyReleasedHolesBeforeTheOffsetAreGaps(t *testing.T) {
+	release := ArchiveRelease{Offset: 30, Ranges: makeArchiveRanges(10, 30, 40, 50)}
+	require.Equal(t, "gaps", release.SelectGaps(makeArchiveRanges(0, 15, 20, 50)), makeArchiveRanges(10, 15, 20, 30))
+	holes := makeArchiveRanges(20, 30)
+	holes[0].End.Position += 5
+	require.Equal(t, "gap that ends with a segment without a record", release.SelectGaps(holes), holes)
+}
