@@ -34,5 +34,8 @@ A password file's line for `replication` also serves the connections for SQL, as
 
 ## Test
 
-`TestPostgresLoginsAgreeWithPsql` gives the same files and variables to `psql` and to the package. Each of its 136 cases states the expected outcome, including whether TLS is used, and both must have it.
-It passed with the `psql` and the server of PostgreSQL 15, which skips the cases of later keywords, and of 18.
+`TestPostgresLoginsAgreeWithPsql` gives the same files and variables to `psql` and to the package. Each case states the expected outcome, including whether TLS is used, and both must have it.
+It passed with the `psql` and the server of PostgreSQL 15, which skips the cases of later keywords, and of 17 and 18.
+
+Two later cases failed at first. pgx normalizes a SCRAM password with NFC, and PostgreSQL with NFKC, so one with "µ" was refused. The method is not known before the login, so such a password is tried prepared and then unchanged.
+And `crypto/x509` applies an authority's name constraints only to alternative names, while OpenSSL applies them to the common name too.

@@ -22,6 +22,9 @@ const (
 	withTLS, withoutTLS = "t", "f"
 	sslQuery            = "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"
 
+	// SASLprep maps its ligature, its combining accent and its space.
+	unicodePassword = "\ufb01e\u0301\u00a0x"
+
 	rootPath, listPath       = ".postgresql/root.crt", ".postgresql/root.crl"
 	certificatePath, keyPath = ".postgresql/postgresql.crt", ".postgresql/postgresql.key"
 
@@ -29,6 +32,9 @@ const (
 local all scram scram-sha-256
 local all all trust
 host all scram 127.0.0.1/32 scram-sha-256
+host all hashed 127.0.0.1/32 md5
+host all unicode 127.0.0.1/32 scram-sha-256
+host all kerberos 127.0.0.1/32 gss
 host all cleartext 127.0.0.1/32 password
 hostssl all,replication certified 127.0.0.1/32 cert
 hostssl all encrypted 127.0.0.1/32 trust
@@ -68,7 +74,7 @@ func newLoginFixture(t *testing.T) *loginFixture {
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(socketDirectory)) })
 	i.grantAccess(socketDirectory)
 	f := &loginFixture{socketDirectory: socketDirectory, root: newRootCertificate(t, "root")}
-	i.initDatabase("primary")
+	i.initDatabase("primary", "--encoding=UTF8")
 	i.installCertificate("primary")
 	require.NoError(t, os.WriteFile(i.getPath("primary", "pg_hba.conf"), []byte(loginRules), 0o600))
 	i.writeFile("primary/clients.crt", f.root.formatCertificate())
@@ -76,6 +82,8 @@ func newLoginFixture(t *testing.T) *loginFixture {
 	for _, role := range []string{"scram", "cleartext", "certified", "encrypted", "unencrypted"} {
 		f.execute("CREATE ROLE " + role + ` LOGIN REPLICATION PASSWORD 's:e\c &ret '`)
 	}
+	f.execute("CREATE ROLE unicode LOGIN REPLICATION PASSWORD '"+unicodePassword+"'",
+		"DO $$BEGIN SET LOCAL password_encryption = md5; CREATE ROLE hashed LOGIN REPLICATION PASSWORD 'µm²'; END$$")
 	f.version, err = strconv.Atoi(f.getValue("SHOW server_version_num")[:2])
 	require.NoError(t, err)
 	return f
@@ -232,6 +240,10 @@ func listPasswordCases() []loginCase {
 		newCase("channel binding without TLS", "channel_binding=require sslmode=disable", anyLogin, "channel binding"),
 		newCase("channel binding with trust", "channel_binding=require user=postgres", anyLogin, "channel binding"),
 		newCase("channel binding in clear text", "channel_binding=require user=cleartext", anyLogin, "channel binding"),
+		newCase("MD5", "user=hashed password=µm²", "", withTLS),
+		newCase("Unicode", "user=unicode password="+unicodePassword, "", withTLS),
+		newCase("normalized Unicode", "user=unicode password='fi\u00e9 x'", "", withTLS),
+		newCase("GSSAPI", "user=kerberos", "", "GSSAPI"),
 		newCase("clear text", "user=cleartext", anyLogin, withTLS),
 	}
 	for _, later := range []loginCase{
@@ -427,6 +439,11 @@ func (f *loginFixture) checkChains(t *testing.T) {
 		newCase("incomplete chain", root, "", "unknown authority"),
 		newCase("chain from the root file", root+intermediate.formatCertificate(), "", withTLS),
 	)
+	constrained := f.root.issue("constrained", x509.Certificate{IsCA: true, PermittedDNSDomains: []string{"clinic.invalid"}})
+	for name, expected := range map[string]string{"db.clinic.invalid": withTLS, "db.other.invalid": "not permitted"} {
+		f.presentChain(constrained.issue(name, x509.Certificate{}), constrained)
+		f.runCases(t, newCase("name constraint for "+name, root, "", expected))
+	}
 	leaf = testCertificate{t: t}.issue("database", x509.Certificate{})
 	f.presentChain(leaf)
 	f.runCases(t, newCase("self-signed", leaf.formatCertificate(), "", withTLS))

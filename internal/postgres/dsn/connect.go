@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/xdg-go/stringprep"
 )
 
 const (
@@ -82,8 +83,7 @@ func (h Host) connect(ctx context.Context, database string, settings map[string]
 	if err != nil {
 		return nil, err
 	}
-	var passwordErr error
-	config.Password, passwordErr = h.findPassword(database, ReplicationDatabase, h.GetUser())
+	password, passwordErr := h.findPassword(database, ReplicationDatabase, h.GetUser())
 	addresses, err := h.resolveAddresses(ctx)
 	if err != nil {
 		return nil, connectError{attemptError{err, true}}
@@ -91,11 +91,17 @@ func (h Host) connect(ctx context.Context, database string, settings map[string]
 	var failures connectError
 	for _, address := range addresses {
 		config.LookupFunc = func(context.Context, string) ([]string, error) { return []string{address}, nil }
+		config.Password = prepareForSCRAM(password)
 		conn, addressFailures := h.connectAddress(ctx, config)
+		if config.Password != password && hasSQLState(addressFailures, stateInvalidPassword) { // The other methods take it unchanged.
+			config.Password = password
+			conn, addressFailures = h.connectAddress(ctx, config)
+		}
 		if conn != nil {
 			return conn, nil
 		}
-		if failures = append(failures, addressFailures...); hasSQLState(addressFailures, stateInvalidPassword) {
+		failures = append(failures, addressFailures...)
+		if hasSQLState(addressFailures, stateInvalidPassword) {
 			if passwordErr != nil {
 				failures = append(failures, fmt.Errorf("no password was supplied: %w", passwordErr))
 			}
@@ -103,6 +109,15 @@ func (h Host) connect(ctx context.Context, database string, settings map[string]
 		}
 	}
 	return nil, failures
+}
+
+// prepareForSCRAM applies SASLprep, as PostgreSQL does where that is possible. pgconn applies another profile, which leaves "µ" and "²".
+func prepareForSCRAM(password string) string {
+	prepared, err := stringprep.SASLprep.Prepare(password)
+	if err != nil || prepared == "" {
+		return password
+	}
+	return prepared
 }
 
 // connectAddress tries with and without TLS, in the order of sslmode.
@@ -228,6 +243,9 @@ func (h Host) newConfig(database string, settings map[string]string) (*pgconn.Co
 	}
 	config.Database, config.ConnectTimeout, config.ValidateConnect = database, h.GetConnectTimeout(), h.checkServer
 	config.OnNotice = h.OnNotice
+	config.OAuthTokenProvider = func(context.Context) (string, error) {
+		return "", errors.New("the server demands OAuth, which is not supported")
+	}
 	if h.BuildFrontend != nil {
 		config.BuildFrontend = h.BuildFrontend
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -18,7 +19,10 @@ const (
 	serverKeyUsages = x509.KeyUsageDigitalSignature | x509.KeyUsageKeyEncipherment | x509.KeyUsageKeyAgreement
 )
 
-var commonNameID = asn1.ObjectIdentifier{2, 5, 4, 3}
+var (
+	commonNameID      = asn1.ObjectIdentifier{2, 5, 4, 3}
+	domainNamePattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)+$`)
+)
 
 // trustStore is the content of sslrootcert, sslcrl and sslcrldir.
 type trustStore struct {
@@ -83,6 +87,9 @@ func (s *trustStore) verifyChain(sent []*x509.Certificate) error {
 			if key, isRSA := certificate.PublicKey.(*rsa.PublicKey); isRSA && key.N.BitLen() < minRSABits {
 				return fmt.Errorf("the certificate %q has an RSA key of %d bits, expected %d", certificate.Subject, key.N.BitLen(), minRSABits)
 			}
+			if err := checkCommonNameConstraints(sent[0], certificate); err != nil {
+				return err
+			}
 			if s.revocations == nil {
 				continue
 			}
@@ -94,6 +101,33 @@ func (s *trustStore) verifyChain(sent []*x509.Certificate) error {
 	return nil
 }
 
+// checkCommonNameConstraints applies an authority's name constraints to a common name that stands for a DNS name. crypto/x509 ignores it.
+func checkCommonNameConstraints(leaf, authority *x509.Certificate) error {
+	name := strings.ToLower(getFirstCommonName(leaf))
+	if len(leaf.DNSNames) > 0 || !domainNamePattern.MatchString(name) {
+		return nil
+	}
+	isWithin := func(domain string) bool {
+		domain = strings.ToLower(domain)
+		return domain == "" || name == domain || strings.HasSuffix(name, "."+strings.TrimPrefix(domain, "."))
+	}
+	permitted := authority.PermittedDNSDomains
+	if len(permitted) > 0 && !slices.ContainsFunc(permitted, isWithin) || slices.ContainsFunc(authority.ExcludedDNSDomains, isWithin) {
+		return fmt.Errorf("the server's name %q is not permitted by the constraints of %q", name, authority.Subject)
+	}
+	return nil
+}
+
+// getFirstCommonName returns the name that libpq uses. Subject.CommonName is the last.
+func getFirstCommonName(certificate *x509.Certificate) string {
+	for _, attribute := range certificate.Subject.Names {
+		if attribute.Type.Equal(commonNameID) {
+			return fmt.Sprint(attribute.Value)
+		}
+	}
+	return ""
+}
+
 // verifyHostName differs from Certificate.VerifyHostname in that an IP address may match a DNS name,
 // and that the common name counts if the certificate has no alternative name of the host's type.
 func verifyHostName(certificate *x509.Certificate, host string) error {
@@ -102,12 +136,7 @@ func verifyHostName(certificate *x509.Certificate, host string) error {
 		return nil
 	}
 	if address == nil && len(names) == 0 || address != nil && len(certificate.IPAddresses) == 0 {
-		for _, attribute := range certificate.Subject.Names {
-			if attribute.Type.Equal(commonNameID) {
-				names = append(names, fmt.Sprint(attribute.Value))
-				break
-			}
-		}
+		names = append(names, getFirstCommonName(certificate))
 	}
 	label, domain, _ := strings.Cut(host, ".")
 	for _, name := range names {
