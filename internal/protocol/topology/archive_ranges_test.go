@@ -9,7 +9,9 @@ import (
 
 // makeArchiveRanges takes the first offset and the end of each range. A record has 10 bytes.
 func makeArchiveRanges(bounds ...ids.Offset) (ranges ids.RangeSet) {
-	makePoint := func(offset ids.Offset) ids.Point { return ids.Point{Position: ids.Position(10 * offset), Offset: offset} }
+	makePoint := func(offset ids.Offset) ids.Point {
+		return ids.Point{Position: ids.Position(10 * offset), Offset: offset}
+	}
 	for index := 0; index < len(bounds); index += 2 {
 		ranges = append(ranges, ids.Range{First: makePoint(bounds[index]), End: makePoint(bounds[index+1])})
 	}
