@@ -62,3 +62,11 @@ The third is reproduced in the uploader and in `Decide` separately, and the four
 - A wiped disk no longer excuses a later trim or shorter window that deletes the last copy.
 - `TestRandomChangesOfWindows` changes windows far more often than an ordinary seed, under the faults that silence or empty a member. Three in four of its seeds set a baseline.
 - Ending the only window that outlasts a trim needs a permission, whichever member still stores the segment.
+
+The new sweep found older faults of the guard, in 2 of 5,500 seeds. Their plans are stored.
+
+| Fault | Fix |
+|---|---|
+| The archive counted as the successor of a member's whole window, although it claims nothing before its start. A node that was about to release the older log counted as its copy, and the member left with the last. | Log before the archive's start counts only if the archive has it. `topology.TestArchiveTakesOverNoWindowBeforeItsStart` |
+| A process of the commit set counted as a copy of all log after its saved point. That is 0 in a new primary, which had yet to copy the history. | It counts from the end of its log. `topology.TestChangesKeepTheLastCopy` |
+| The same primary had no ages of the log, and reported 0 as the latest start of an age window. That was the first guess for its seed, and wrong, but without a successor it hides a loss too. | That bound is no earlier than its own log, and is its end while it is stale. `history.TestLatestStartOfAnAgeWindowAllowsForUnknownAges` |

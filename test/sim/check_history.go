@@ -137,7 +137,11 @@ func (s *simulation) checkHiddenRecords(previous, next *topology.Configuration, 
 	}
 	stored := s.selectFollowed(survey.stored[s.hostsByAddress[subject.Address]].intact).Subtract(ids.NewSuffix(ids.Point{Position: survey.saved}))
 	trimmed := s.findRecordRange(previous.TrimOffset - 1).Intersect(stored)
-	if hidden := s.findRecords(s.selectCovered(trimmed, listClaims(previous, subject)[1])); hidden != nil && !s.isArchived(hidden) {
+	if next.Policy.Archive.URL != "" && next.Archive.StartOffset < previous.TrimOffset { // The nodes hold what it has yet to store.
+		trimmed = trimmed.Subtract(s.selectCovered(trimmed, claim{next.Policy.Archive.GetWindow(), next.ForcedTrimOffset}))
+	}
+	hidden := s.findRecords(s.selectCovered(trimmed, listClaims(previous, subject)[1]))
+	if hidden != nil && !s.isArchived(hidden) {
 		s.fail(checkCopies, "the shorter window of %s hides %+v, which it covered; the evidence is %+v", change.Name, hidden.Start, change.Copies)
 	}
 }

@@ -37,7 +37,8 @@ func TestShorterWindowIsRefusedIfItHidesTrimmedRecords(t *testing.T) {
 				c.commitChange(c.attachCopies(shortening))
 				c.runFor(time.Second)
 				losses := c.getNewest().Losses
-				c.require(len(losses) == 1 && topology.FormatRanges(losses[0].Hidden) == hidden, "the losses are %+v, expected %s", losses, hidden)
+				c.require(len(losses) == 1 && topology.FormatRanges(losses[0].Hidden) == hidden,
+					"the losses are %+v, expected %s", losses, hidden)
 				c.isLoadEnabled = true
 			})
 		})

@@ -220,8 +220,11 @@ func (k *Keeper) DescribeCopy(r *Replica, primarySaved ids.Position, isStale boo
 	}
 	end = max(end, state.End.Position) // Its last batches may be saved before it hears of that.
 	described.LatestPolicyStart = k.newLocator(r, r.Now, end)(r.Configuration.Policy.History, r.Configuration.TrimOffset)
-	if start := &described.LatestPolicyStart; *start != (ids.Point{}) && start.Position < state.First.Position {
-		*start = state.First // It knows of no earlier segment.
+	switch start, isAge := &described.LatestPolicyStart, r.Configuration.Policy.History.Age > 0; {
+	case isAge && isStale:
+		*start = state.End // It may have yet to learn the age of its log.
+	case (isAge || *start != ids.Point{}) && start.Position < state.First.Position:
+		*start = state.First // It knows of no earlier segment, or of its age.
 	}
 	oldest := min(described.Ranges.GetFirst().Position, state.First.Position)
 	if described.Span = (topology.HistoryWindow{Bytes: measureDistance(oldest, end), Age: k.MeasureAge(r.Now, oldest)}); isStale {

@@ -84,6 +84,18 @@ func newReplica() *Replica {
 
 func newKeeper(r *Replica, log *fakeLog) *Keeper { return NewKeeper(r, log, &Stored{}) }
 
+// The node has just copied its log, and has no sample of its age.
+func TestLatestStartOfAnAgeWindowAllowsForUnknownAges(t *testing.T) {
+	for isStale, expected := range map[bool]ids.Point{false: makePoint(700), true: makePoint(1050)} {
+		r := newReplica()
+		r.Configuration.Policy.History = topology.HistoryWindow{Age: time.Second}
+		k := NewKeeper(r, &fakeLog{first: 700, end: 1050}, &Stored{})
+		if actual := k.DescribeCopy(r, r.Saved.Position, isStale).LatestPolicyStart; actual != expected {
+			t.Errorf("with isStale %t, the window starts at %v at the latest, expected %v", isStale, actual, expected)
+		}
+	}
+}
+
 func TestReleaseStopsAtTheEarliestClaim(t *testing.T) {
 	unbounded := ids.UnboundedPoint.Position
 	for name, test := range map[string]struct {

@@ -38,10 +38,14 @@ type Copy struct {
 
 // GetSavedRanges returns the log for which the holder counts as a copy.
 func (c *Copy) GetSavedRanges() ids.RangeSet {
-	if c.IsCurrent {
+	switch end := c.Ranges.GetEnd(); {
+	case !c.IsCurrent:
+		return c.Ranges.Subtract(ids.NewSuffix(c.Saved))
+	case c.Saved.Position < end.Position: // It may know of no saved log yet, and lack the history.
+		return c.Ranges.Union(ids.NewSuffix(end))
+	default:
 		return c.Ranges.Union(ids.NewSuffix(c.Saved))
 	}
-	return c.Ranges.Subtract(ids.NewSuffix(c.Saved))
 }
 
 // Includes reports whether w covers every record that other covers, at any write rate.
@@ -117,6 +121,9 @@ type assessment struct {
 	// hasSuccessor is true if another holder claims all of the subject's own window. A shorter
 	// window is no substitute, since it is about to release that log.
 	hasSuccessor bool
+	// archive is set if only the archive has such a window. It claims no log before archiveStart.
+	archive      *Copy
+	archiveStart ids.Offset
 	// hiddenEnd is the trim offset if the subject's own window outlasts it, and otherwise 0.
 	hiddenEnd ids.Offset
 }
@@ -209,30 +216,46 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 		if entry.Member == subject || entry.Epoch != c.Epoch || entry.IsSilent || !isStaying {
 			continue
 		}
-		a.holders, a.covered = append(a.holders, entry), a.covered.Union(entry.GetSavedRanges())
-		raisePoint(&a.policyStart, entry.PolicyStart)
-		switch {
-		case window == nil:
-		case member == nil:
-			a.hasSuccessor = a.hasSuccessor || c.Policy.Archive.GetWindow().Includes(*window)
-		case c.keepsWindow(nil, window):
-			raisePoint(&a.ownStart, entry.PolicyStart)
-		case c.keepsWindow(member.History, window):
-			raisePoint(&a.ownStart, entry.OwnStart)
-		}
+		a.addHolder(c, entry, window)
 	}
 	return a
+}
+
+// addHolder counts entry as a copy. window is the subject's own, or nil.
+func (a *assessment) addHolder(c *Configuration, entry Copy, window *HistoryWindow) {
+	a.holders, a.covered = append(a.holders, entry), a.covered.Union(entry.GetSavedRanges())
+	raisePoint(&a.policyStart, entry.PolicyStart)
+	switch member := c.FindMember(entry.Member); {
+	case window == nil:
+	case member == nil:
+		if !a.hasSuccessor && c.Policy.Archive.GetWindow().Includes(*window) {
+			a.hasSuccessor, a.archive, a.archiveStart = true, &entry, c.Archive.StartOffset
+		}
+	case c.keepsWindow(nil, window):
+		raisePoint(&a.ownStart, entry.PolicyStart)
+	case c.keepsWindow(member.History, window):
+		raisePoint(&a.ownStart, entry.OwnStart)
+	}
 }
 
 // findWindowLoss returns what the subject's own window loses if it ends.
 func (a *assessment) findWindowLoss() ids.RangeSet {
 	if a.hasSuccessor {
-		return a.subject.Ranges.Subtract(a.covered).SelectFrom(a.ownStart)
+		return a.subject.Ranges.Subtract(a.covered).SelectFrom(a.ownStart).Union(a.selectUnclaimedByArchive())
 	}
 	if a.subject.Member == ArchiveHolder { // The next archive starts with the policy's window, and no older log is held for it.
 		return a.subtractPolicyLog(a.subject.Ranges.SelectFrom(a.ownStart), a.covered.SelectFrom(a.policyStart))
 	}
 	return a.selectOwnWindow()
+}
+
+// selectUnclaimedByArchive returns the log of the subject's own window that no node holds for the archive, its successor.
+func (a *assessment) selectUnclaimedByArchive() ids.RangeSet {
+	if a.archive == nil {
+		return nil
+	}
+	unarchived := a.selectOwnWindow().Subtract(a.archive.GetSavedRanges())
+	return slices.DeleteFunc(unarchived, func(r ids.Range) bool { return r.First.Offset >= a.archiveStart })
 }
 
 // selectOwnWindow returns the log that the subject's own window covers. It may have copied any since

@@ -52,6 +52,7 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 	primary, subject := makeCopy(1, 900, 1000), makeCopy(5, 100, 1000)
 	synchronous := editCopy(subject, func(c *Copy) { c.IsCurrent = true })
 	lagging := editCopy(makeCopy(5, 100, 200), func(c *Copy) { c.PolicyStart, c.LatestPolicyStart = makePoint(100), makePoint(100) })
+	restarted := editCopy(primary, func(c *Copy) { c.Saved = ids.Point{} })
 	measuredEarly := editCopy(lagging, func(c *Copy) { c.Span.Bytes = 1000 })
 	remove, resync := Change{Kind: KindRemoveStandby}, Change{Kind: KindResyncStandby}
 	withGap, replacement := makeCopy(5, 100, 300, 950, 1000), makeCopy(4, 100, 300, 950, 1000)
@@ -67,6 +68,7 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 	}{
 		{"removal", remove, []Copy{primary, subject}, "offsets 100 to 899"},
 		{"node that knows no saved offset", remove, []Copy{primary, {Member: 5, Epoch: 1, Ranges: makeRanges(0, 50)}}, "offsets 0 to 49"},
+		{"primary that knows no saved offset", remove, []Copy{restarted, subject}, "offsets 100 to 899"},
 		{"resync, which detaches the log", resync, []Copy{primary, subject}, ""},
 		{"detached range", remove, []Copy{primary, withGap}, "offsets 100 to 299"},
 		{"detached range that the replacement has", remove, []Copy{primary, withGap, replacement}, ""},
@@ -114,6 +116,20 @@ func TestShorterWindowLosesTheLogThatItsMemberHasYetToCopy(t *testing.T) {
 			if lost := formatLoss(current, change); lost != "100 to 899" {
 				t.Errorf("with a report of epoch %d, the window %s loses %q, expected 100 to 899", reportEpoch, window, lost)
 			}
+		}
+	}
+}
+
+// The primary still has offsets 100 to 499, and is about to release them.
+func TestArchiveTakesOverNoWindowBeforeItsStart(t *testing.T) {
+	for expected, archived := range map[string]Copy{"100 to 499": makeCopy(ArchiveHolder, 500, 950), "": makeCopy(ArchiveHolder, 100, 950)} {
+		current := newHistoryConfiguration(t)
+		current.Members[3].History, archived.IsCurrent = nil, false
+		current.Policy.Archive.URL, current.Archive = "s3://bucket", Archive{ID: "id", StartOffset: 500}
+		change := Change{Kind: KindRemoveStandby, Name: "west-1"}
+		change.Copies = current.SelectEvidence(change, []Copy{makeCopy(1, 100, 1000), makeCopy(5, 100, 1000), archived})
+		if lost := formatLoss(current, change); lost != expected {
+			t.Errorf("with the archived log %v, the removal loses %q, expected %q", archived.Ranges, lost, expected)
 		}
 	}
 }
