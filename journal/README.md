@@ -90,6 +90,7 @@ has the current figures.
 | [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
 | **Testing and measurement** | |
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
+| [simulator-streams](simulator-streams.md) | How does a seed keep its faults when the code changes? |
 | [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |
 | [history-ledger](history-ledger.md) | How does it check every holder's window, and what did that find? |
 | [history-sweep](history-sweep.md) | What did 100,000 seeds find in the account of history? |
@@ -243,6 +244,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Lagging nodes used up the timeout of a read with MinOffset (partly open)](bugs/bug-min-offset-spends-timeout-on-lagging-nodes.md)
 - [Three misleading reports of lost or cold log](bugs/bug-misleading-archive-reports.md)
 - [A rolling upgrade could stop an attached database](bugs/bug-mixed-releases-stop-the-database.md)
+- [The simulator took a fetch of inherited log for a violation](bugs/bug-inherited-log-fails-the-supply-check.md)
 - [A first primary that had stored nothing counts as emptied](bugs/bug-new-node-counts-as-emptied.md)
 - [A name that is not UTF-8 lost its exception with a new receiver](bugs/bug-non-utf8-name-loses-its-exception.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bugs/bug-object-read-error-taken-for-outage.md)

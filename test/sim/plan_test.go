@@ -55,12 +55,12 @@ func TestStoredPlans(t *testing.T) {
 		t.Skip("short mode is for the race detector")
 	}
 	t.Parallel()
-	paths, err := filepath.Glob(filepath.Join(planDirectory, "*.json"))
+	entries, err := os.ReadDir(planDirectory)
 	require.NoError(t, err)
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
+	for _, entry := range entries {
+		t.Run(entry.Name(), func(t *testing.T) {
 			t.Parallel()
-			encoded, err := os.ReadFile(path)
+			encoded, err := os.ReadFile(filepath.Join(planDirectory, entry.Name()))
 			require.NoError(t, err)
 			runStoredPlan(t, encoded, newFlagTracer())
 		})
