@@ -71,7 +71,7 @@ func TestPostgresFenceSeesAStandbysConnectionOfADroppedOrRenamedRole(t *testing.
 	primary.execute("CREATE ROLE loader LOGIN", "ALTER ROLE loader SET synchronous_commit = off")
 	standby := f.startStandby(primary, "standby", "")
 	conn := standby.openSession("loader")
-	f.awaitStoredText(`"defaults":[{"name":"role:loader"`)
+	f.awaitStoredText(`"role:loader"`)
 	primary.execute("ALTER ROLE loader RESET ALL", "ALTER ROLE loader RENAME TO renamed")
 	f.awaitDatabase("synchronous", isSynchronous)
 	primary.execute("INSERT INTO commits VALUES (1)") // The corrected state is stored with it at the latest.

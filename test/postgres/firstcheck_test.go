@@ -30,14 +30,15 @@ func TestPostgresFenceAfterALossDuringTheFirstCheck(t *testing.T) {
 			receiver.stop(syscall.SIGKILL)
 
 			// The lock blocks each check of the next session, and its stream must not wait for one.
-			_, err := primary.openSession("postgres").Exec(t.Context(), "BEGIN; LOCK pg_settings")
+			_, err := primary.openSession("postgres").Exec(t.Context(), "BEGIN; LOCK pg_subscription")
 			require.NoError(t, err)
 			receiver = f.startReceiver(proxied)
 			receiver.awaitOutput("streaming WAL")
-			primary.awaitCondition("count(*) > 0 FROM pg_locks WHERE NOT granted")
+			const blockedChecks = "FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND application_name = 'settings check of epochlog'"
+			primary.awaitCondition("count(*) > 0 " + blockedChecks)
 			if test.fault == "partition" {
 				link.setBlocked(true)
-			} else if processIDs, _ := query[int32](primary, "SELECT pid FROM pg_locks WHERE NOT granted"); len(processIDs) > 0 {
+			} else if processIDs, _ := query[int32](primary, "SELECT pid "+blockedChecks); len(processIDs) > 0 {
 				link.target.Store(new("127.0.0.1:0"))                 // No later check gets an answer from the server while it stops.
 				_ = syscall.Kill(int(processIDs[0]), syscall.SIGKILL) // The server crashes, and the check fails before the stream does.
 			}

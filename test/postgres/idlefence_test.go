@@ -13,6 +13,7 @@ func TestPostgresFenceOfAnIdleDatabasePassesJustAfterStandbysRestarted(t *testin
 	t.Parallel()
 	f := newFixture(t, clustertest.NewStableTopology())
 	primary := f.startCheckedPrimary(func(primary *server) { f.attachAsDocumented(primary) })
+	primary.stop(syscall.SIGQUIT) // No check can follow the restarts.
 	before := f.cluster.GetStatus()
 	for _, member := range before.Members {
 		if member.Name != before.Primary {
@@ -21,7 +22,6 @@ func TestPostgresFenceOfAnIdleDatabasePassesJustAfterStandbysRestarted(t *testin
 			f.cluster.AwaitHealthy()
 		}
 	}
-	primary.stop(syscall.SIGQUIT)
 	require.NoError(t, f.cluster.Kill(before.Primary))
 	f.cluster.AwaitStatus("another primary", func(status *admin.Status) bool { return status.Writable && status.Primary != before.Primary })
 	f.cluster.MustRun("", "postgres", "fence")

@@ -73,7 +73,6 @@ func TestPostgresFenceStopsAPinnedPrimaryThatIsCutOffAndReconfigured(t *testing.
 	primary := f.startServer("primary", synchronousSetting).awaitWritable()
 	primary.executeLocally("CREATE ROLE loader LOGIN")
 	link, receiver := f.startProxiedReceiver(primary)
-	f.expectMetrics(f.cluster.GetStatus().Primary, "epochlog_postgres_pinned 1")
 	receiver.stop(syscall.SIGKILL)
 	link.setBlocked(true)
 
@@ -298,6 +297,7 @@ func TestPostgresAttachAsksForPgReadAllStats(t *testing.T) {
 	f.expectStatus(3, grant, "", "postgres", "fence")
 	primary.execute(grant)
 	f.awaitCheck(0, "")
+	f.expectMetrics(f.cluster.GetStatus().Primary, "epochlog_postgres_pinned 1")
 	f.cluster.MustRun("", "postgres", "fence")
 }
 
