@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"strings"
@@ -396,4 +397,31 @@ func TestPostgresReplicaThatIsAheadOfTheLogHidesNoDefault(t *testing.T) {
 	if result.Status == 0 || !strings.Contains(result.Stderr, "--accept-async 'unverified'") {
 		t.Fatalf("the fence gave %v, expected the exception unverified", result)
 	}
+}
+
+func TestPostgresSessionThatStartsWithinARecordFindsNoChange(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments)
+	primary := f.startServer("primary", synchronousSetting, keepWALSetting).awaitWritable()
+	link, receiver := f.startProxiedReceiver(primary)
+	receiver.stop(syscall.SIGKILL)
+	primary.awaitSynchronousStandbys(0)
+
+	// A walsender cuts a backlog at pages. This receiver ends after its first messages.
+	primary.executeLocally("PERFORM pg_logical_emit_message(true, '', repeat('x', 50000)) FROM generate_series(1, 30)")
+	link.bytesPerSecond.Store(512 << 10)
+	confirmedLSN := primary.getValue("SELECT restart_lsn::text FROM pg_replication_slots")
+	receiver = f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+	primary.awaitCondition("restart_lsn > '" + confirmedLSN + "'::pg_lsn + (64 << 10) FROM pg_replication_slots")
+	receiver.stop(syscall.SIGKILL)
+	link.bytesPerSecond.Store(0)
+	f.startReceiver(primary)
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_logical_emit_message(true, '', 'last ' || 'record')")
+	f.awaitStoredRecord(func(data []byte) bool {
+		if bytes.Contains(data, []byte(`"changes"`)) {
+			t.Fatalf("the log has the state %q, expected no change", data)
+		}
+		return bytes.Contains(data, []byte("last record"))
+	})
 }

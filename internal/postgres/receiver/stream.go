@@ -100,6 +100,8 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 		reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel, input: source.Host.Input,
 		shared: shared, markers: markers, scanner: walformat.ChangeScanner{Format: source.Format},
 	}
+	// The log's state already has the changes that end in these pages.
+	s.scanner.Scan(s.Next.LSN-walformat.LSN(len(s.PrecedingPages)), s.PrecedingPages)
 	if s.HasPrefix {
 		s.reportSaved(s.Next.LSN, false)
 	} else {

@@ -36,17 +36,16 @@ type CatalogChange struct {
 type ChangeScanner struct {
 	Format
 	magic uint16
-	// isStarted is false until the scanner is at a record's start.
-	isStarted bool
-	// skipEnd is the end of padding.
-	skipEnd LSN
+	// isStarted is false before the first WAL. isPartial is true while the current record began before that.
+	isStarted, isPartial bool
 	// record holds the current record, or only its header unless it is a commit. remainingBytes of it are still to come.
 	record                    []byte
 	recordLSN, remainingBytes LSN
 }
 
 // Scan takes the WAL at lsn, which follows that of the previous call. Like a walsender's message, it starts and ends
-// between records or between pages. It returns the changes whose records end in it.
+// between records or between pages. It returns the changes whose records end in it. A record whose start the scanner
+// has not seen counts as one.
 func (s *ChangeScanner) Scan(lsn LSN, wal []byte) (changes []CatalogChange) {
 	for len(wal) > 0 {
 		page := wal[:min(LSN(len(wal)), s.PageBytes-lsn%s.PageBytes)]
@@ -65,14 +64,14 @@ func (s *ChangeScanner) scanPage(changes []CatalogChange, lsn LSN, page []byte) 
 		}
 		s.magic = binary.NativeEndian.Uint16(page)
 		if header.Flags&FlagContinuation == 0 {
-			s.remainingBytes, s.skipEnd = 0, 0 // A crash may have aborted the record.
+			s.remainingBytes, s.isPartial = 0, false // A crash may have aborted the record.
 		} else if !s.isStarted {
-			changes, s.skipEnd = append(changes, CatalogChange{LSN: lsn}), header.FirstRecordLSN
+			s.recordLSN, s.remainingBytes, s.isPartial = lsn, LSN(binary.NativeEndian.Uint32(page[PageRemainderIndex:])), true
 		}
 		lsn += headerBytes
 	}
 	s.isStarted = true
-	for lsn = max(lsn, s.skipEnd); lsn < end; {
+	for lsn < end {
 		rest := page[LSN(len(page))-(end-lsn):]
 		if s.remainingBytes == 0 {
 			if len(rest) < RecordLengthBytes || binary.NativeEndian.Uint32(rest) == 0 {
@@ -85,7 +84,10 @@ func (s *ChangeScanner) scanPage(changes []CatalogChange, lsn LSN, page []byte) 
 		s.record = append(s.record, part[:headerPartBytes]...)
 		s.remainingBytes -= LSN(len(part))
 		lsn = (lsn + LSN(len(part)) + recordAlignment - 1) &^ (recordAlignment - 1)
-		if !s.isInCommit() {
+		if s.isPartial && s.remainingBytes == 0 {
+			changes, s.isPartial = append(changes, CatalogChange{LSN: s.recordLSN}), false
+			continue
+		} else if s.isPartial || !s.isInCommit() {
 			continue
 		}
 		s.record = append(s.record, part[headerPartBytes:]...)

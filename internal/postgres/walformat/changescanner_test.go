@@ -87,7 +87,10 @@ func TestScannerThatStartsWithinARecordTakesItForAChange(t *testing.T) {
 	lsn := builder.addCommit(3, snapshotInvalidationID, 0, roleSettingOID)
 	scanner := ChangeScanner{Format: scannerFormat}
 	expected := []CatalogChange{{LSN: start}, {LSN: lsn, TransactionID: 7, Time: PostgresEpochMicroseconds}}
-	if actual := scanner.Scan(start, builder.wal[start:]); !slices.Equal(actual, expected) {
+	if actual := scanner.Scan(start, builder.wal[start:2*start]); len(actual) > 0 {
+		t.Fatalf("before the record's end, the changes are %v, expected none", actual)
+	}
+	if actual := scanner.Scan(2*start, builder.wal[2*start:]); !slices.Equal(actual, expected) {
 		t.Fatalf("the changes are %v, expected %v", actual, expected)
 	}
 }
