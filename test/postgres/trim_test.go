@@ -96,12 +96,14 @@ func TestPostgresTrimAcceptsOnlyCompleteBackups(t *testing.T) {
 	f := newFixture(t, nil)
 	primary, _ := f.startPrimary()
 	primary.takeBackup("good")
-	require.NoError(t, os.Mkdir(f.getPath("tablespace"), 0o700))
-	f.grantAccess(f.getPath("tablespace"))
-	primary.execute(fmt.Sprintf("CREATE TABLESPACE second LOCATION '%s'", f.getPath("tablespace")),
+	tablespace, err := os.MkdirTemp("", "") //nolint:usetesting // The tar format limits the path to 99 bytes.
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(tablespace) })
+	f.grantAccess(tablespace)
+	primary.execute(fmt.Sprintf("CREATE TABLESPACE second LOCATION '%s'", tablespace),
 		"CREATE TABLE elsewhere TABLESPACE second AS SELECT generate_series(1, 1000)")
 	moveTablespace := func(name string) string {
-		return fmt.Sprintf("--tablespace-mapping=%s=%s", f.getPath("tablespace"), f.getPath(name+"-tablespace"))
+		return fmt.Sprintf("--tablespace-mapping=%s=%s", tablespace, f.getPath(name+"-tablespace"))
 	}
 	firstOffset := f.getFirstOffset()
 

@@ -16,7 +16,7 @@ import (
 	"time"
 )
 
-// job is one process: a command, the tests of a package, or one test that starts a cluster.
+// job is one process: a command, the tests of a package, or one test.
 type job struct {
 	name, directory        string
 	arguments, environment []string
@@ -35,11 +35,15 @@ func (r *runner) createJobs(planned suite, built *testPackage, productPath strin
 	names := slices.DeleteFunc(slices.Clone(built.testNames), func(name string) bool {
 		return !planned.hasTest(built.name, name) || !r.filter.MatchString(prefix+" "+name)
 	})
-	addJob := func(name string, testNames []string, flags ...string) {
+	var flags []string
+	if built.usesHarness() {
+		flags = []string{"-binary=" + productPath}
+	}
+	addJob := func(name string, testNames []string) {
 		estimate := r.durations.getEstimate(name)
 		created := &job{
 			name: name, directory: built.Dir, testNames: testNames,
-			expectedDuration: estimate.duration, coreDemand: r.plan.Headroom * estimate.getMeanCoreCount(),
+			expectedDuration: estimate.duration, coreDemand: cmp.Or(planned.CoresPerTest, r.plan.Headroom*estimate.getMeanCoreCount()),
 			arguments:      slices.Concat([]string{built.binaryPath}, flags, planned.Flags),
 			timeoutSeconds: planned.TimeoutSeconds,
 			isCPUBound:     planned.IsCPUBound, isExclusive: r.plan.Exclusive != nil && r.plan.Exclusive.MatchString(name),
@@ -49,9 +53,9 @@ func (r *runner) createJobs(planned suite, built *testPackage, productPath strin
 		}
 		jobs = append(jobs, created)
 	}
-	if built.usesHarness() {
+	if built.usesHarness() || planned.CoresPerTest > 0 {
 		for _, name := range names {
-			addJob(prefix+" "+name, []string{name}, "-binary="+productPath)
+			addJob(prefix+" "+name, []string{name})
 		}
 	} else if len(names) > 0 {
 		addJob(prefix, names)
@@ -64,7 +68,7 @@ var unsafePathCharacters = regexp.MustCompile(`[^\w.-]+`)
 // runJob reports the result, and keeps the log and the artifacts only of a failure.
 func (r *runner) runJob(ctx context.Context, next *job, cores []int) {
 	outcome := r.report.startResult(next.name)
-	outcome.isSetup, outcome.isMeasured = next.isSetup, len(next.testNames) > 0 && !next.isCPUBound
+	outcome.isSetup, outcome.isMeasured = next.isSetup, len(next.testNames) > 0
 	outcome.logDirectory = filepath.Join(r.logDirectory, unsafePathCharacters.ReplaceAllString(next.name, "_"))
 	if outcome.err = os.Mkdir(outcome.logDirectory, 0o755); outcome.err == nil {
 		logPath := filepath.Join(outcome.logDirectory, "output.log")

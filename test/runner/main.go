@@ -4,7 +4,7 @@
 //
 //  1. The commands, the builds and the CPU-bound suites share all cores.
 //  2. All other tests run from one queue, longest first, each on reserved cores.
-//  3. The exclusive tests run one at a time.
+//  3. The exclusive tests run last, each alone on a group of cores.
 //
 // Nothing is retried.
 package main
@@ -104,20 +104,14 @@ func runPlan(ctx context.Context, chosen options, output io.Writer) (err error) 
 }
 
 func (r *runner) runStages(ctx context.Context) {
-	var queued, exclusive []*job
-	for _, prepared := range r.runFirstStage(ctx) {
-		if prepared.isExclusive {
-			exclusive = append(exclusive, prepared)
-		} else {
-			queued = append(queued, prepared)
-		}
-	}
+	exclusive, queued := partitionJobs(r.runFirstStage(ctx), func(prepared *job) bool { return prepared.isExclusive })
 	r.report.printStage(fmt.Sprintf("%d jobs from the queue", len(queued)))
-	runQueue(ctx, queued, newPool(r.cores), r.hasFreeSpace, func(next *job, cores []int) { r.runJob(ctx, next, cores) })
+	r.runJobs(ctx, queued)
 	r.report.printStage(fmt.Sprintf("%d exclusive jobs", len(exclusive)))
 	for _, next := range exclusive {
-		r.runJob(ctx, next, r.cores)
+		next.coreDemand = float64(len(r.cores))
 	}
+	r.runJobs(ctx, exclusive)
 }
 
 // runFirstStage returns the jobs of the later stages.
@@ -139,19 +133,30 @@ func (r *runner) runFirstStage(ctx context.Context) []*job {
 	var remaining []*job
 	for _, suites := range suitesByTarget {
 		group.Go(func() {
-			for _, prepared := range r.prepareJobs(ctx, suites) {
-				if prepared.isCPUBound {
-					group.Go(func() { r.runJob(ctx, prepared, r.cores) })
-				} else {
-					mutex.Lock()
-					remaining = append(remaining, prepared)
-					mutex.Unlock()
-				}
-			}
+			cpuBound, others := partitionJobs(r.prepareJobs(ctx, suites), func(prepared *job) bool { return prepared.isCPUBound })
+			r.runJobs(ctx, cpuBound)
+			mutex.Lock()
+			defer mutex.Unlock()
+			remaining = append(remaining, others...)
 		})
 	}
 	group.Wait()
 	return remaining
+}
+
+func (r *runner) runJobs(ctx context.Context, jobs []*job) {
+	runQueue(ctx, jobs, newPool(r.cores), r.hasFreeSpace, func(next *job, cores []int) { r.runJob(ctx, next, cores) })
+}
+
+func partitionJobs(jobs []*job, isMatch func(*job) bool) (matches, others []*job) {
+	for _, next := range jobs {
+		if isMatch(next) {
+			matches = append(matches, next)
+		} else {
+			others = append(others, next)
+		}
+	}
+	return matches, others
 }
 
 func (r *runner) hasFreeSpace() bool {

@@ -14,7 +14,7 @@ type plan struct {
 	TimeoutSeconds int `toml:"timeout_seconds"`
 	// Headroom is the ratio of a job's reserved cores to its measured mean. The rest is for bursts, and for a host that steals time.
 	Headroom float64 `toml:"headroom"`
-	// Exclusive matches the names of the jobs that need the whole machine.
+	// Exclusive matches the names of the jobs that need throughput.
 	Exclusive *regexp.Regexp `toml:"exclusive"`
 	Commands  []command      `toml:"command"`
 	Suites    []suite        `toml:"suite"`
@@ -48,6 +48,8 @@ type suite struct {
 	TimeoutSeconds int `toml:"timeout_seconds"`
 	// IsCPUBound is for tests that use every core and no real clock.
 	IsCPUBound bool `toml:"cpu_bound"`
+	// CoresPerTest gives each test a process, and reserves this many cores for it instead of what it has used.
+	CoresPerTest float64 `toml:"cores_per_test"`
 }
 
 func (s suite) hasTest(packageName, testName string) bool {
@@ -67,8 +69,8 @@ func loadPlan(path string) (loaded plan, err error) {
 		}
 		return loaded, fmt.Errorf("%s: %w", path, err)
 	}
-	if loaded.TimeoutSeconds < 1 || loaded.Headroom < 1 {
-		return loaded, fmt.Errorf("%s: timeout_seconds is %d and headroom is %g, expected at least 1 for both",
+	if loaded.TimeoutSeconds <= 0 || loaded.Headroom <= 0 {
+		return loaded, fmt.Errorf("%s: timeout_seconds is %d and headroom is %g, expected positive numbers",
 			path, loaded.TimeoutSeconds, loaded.Headroom)
 	}
 	return loaded, nil

@@ -50,7 +50,7 @@ func (r *report) add(outcome *result) {
 	case !outcome.isMeasured:
 		fmt.Fprintf(r.output, "ok   %s (%s)\n", outcome.name, outcome.measurement)
 	case len(outcome.skippedTests) > 0:
-		fmt.Fprintf(r.output, "skip %s: %s\n", outcome.name, strings.Join(outcome.skippedTests, ", "))
+		fmt.Fprintf(r.output, "skip %s: %.200s\n", outcome.name, strings.Join(outcome.skippedTests, ", "))
 	}
 	if len(r.results)%progressJobCount == 0 {
 		r.printStage(fmt.Sprintf("%d jobs have ended", len(r.results)))

@@ -67,6 +67,11 @@ setup = true
 name = "good"
 run = '^good/'
 path_prefix = "$RUNNER_TEST_PREFIX/bin"
+[[suite]]
+name = "split"
+run = '^good/a/unit (Fuzz|Example)'
+cpu_bound = true
+cores_per_test = 1
 `
 
 func TestPassingRunRunsEachTestOnceAndLeavesNoFile(t *testing.T) {
@@ -78,7 +83,7 @@ func TestPassingRunRunsEachTestOnceAndLeavesNoFile(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	expectMatches(t, output, `^6 passed, 0 failed, 1 skipped$`, `: 3 jobs from the queue$`, `: 1 exclusive jobs$`)
+	expectMatches(t, output, `^8 passed, 0 failed, 1 skipped$`, `: 3 jobs from the queue$`, `: 1 exclusive jobs$`)
 	calls, err := os.ReadFile(filepath.Join(f.rootDirectory, "good/cluster/calls"))
 	require.NoError(t, err)
 	require.Equal(t, "the calls", string(calls), "TestFirst\nTestSecond\n")
@@ -86,8 +91,8 @@ func TestPassingRunRunsEachTestOnceAndLeavesNoFile(t *testing.T) {
 
 	saved, err := loadDurations(f.getDurationsPath())
 	require.NoError(t, err)
-	if _, found := saved["good good/cluster TestFirst"]; !found || len(saved) != 4 {
-		t.Fatalf("the durations are %v, expected those of the 4 jobs", saved)
+	if _, found := saved["good good/cluster TestFirst"]; !found || len(saved) != 6 {
+		t.Fatalf("the durations are %v, expected those of the 6 jobs", saved)
 	}
 }
 
