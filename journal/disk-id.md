@@ -26,6 +26,7 @@ Nine of 15,000 seeds of 14876c23 made no progress for that reason. In each, a me
 - The ID belongs to the host's store, and all logs share it. It is in `log/owner.json`, so it moves and vanishes with the segments. `node.json` has a copy, which
   is used if that file is damaged or deleted while the log remains. A node that cannot store a new ID does not start.
 - It is part of `topology.Process`, so swaps and failovers carry it without code of their own. An entry that loses its boot ID keeps it. The first appointment records every reporting member's.
+  A member that misses it, under `--trust-disks`, gets the ID `any`: nothing is saved while its entry remains. The first version left that entry empty, and 1 of 4,600 seeds then waited for an override (the stored plan of seed 500373).
 - One fact remains on the node. If the commit set names another disk for it, it stores `disk_replacement` once it is durable through a saved position of the primary.
   It serves no read until that write or its swap is complete, so "caught up" now implies "recorded". The fact names both disks, and so cannot outlive that entry.
 - An old image has the same ID, and is handled as before: by the known saved offset, and by the wait beside a longer damaged log.

@@ -27,3 +27,17 @@ func TestAppointmentRecordsOnlyTheDisksThatHaveHeldEverySavedRecord(t *testing.T
 		require.Equal(t, "the recorded disks", actual, step.expected)
 	}
 }
+
+// An entry without a boot ID lets nothing be saved, so any disk of that member has every saved record.
+func TestMemberThatMissedTheFirstAppointmentCountsWithAnyDisk(t *testing.T) {
+	genesis, first, other := newTestGenesis(t), makeReport(1, 0), makeReport(2, 0)
+	first.Process.Disk, other.Process.Disk = "a", "b"
+	forced, err := Apply(genesis, completeChange(genesis, Change{Kind: KindTrustDisks, Evidence: &Evidence{Reports: []Report{first}}}))
+	require.NoError(t, err)
+	evidence := &Evidence{Reports: []Report{other}}
+	_, err = forced.ChooseBestLog(KindTrustDisks, evidence)
+	require.NoError(t, err)
+	forced.Archive.Ancestors = []Ancestor{{End: makePoint(50)}}
+	_, err = forced.ChooseBestLog(KindTrustDisks, evidence)
+	require.ErrorContains(t, err, "empty data_directory")
+}

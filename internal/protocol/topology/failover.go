@@ -104,6 +104,8 @@ func appointBestLog(c *Configuration, change Change) error {
 	for _, process := range slices.Concat(c.CommitSet[1:], c.CommitSet[:1]) {
 		if report := change.Evidence.FindReport(process.Member); report != nil && c.hasCommitSetDisk(report) {
 			process.Disk = report.Process.Disk
+		} else if c.Term == 0 {
+			process.Disk = ids.AnyDisk
 		}
 		if process.Member != best.Process.Member && len(commitSet) < len(c.CommitSet) {
 			commitSet = append(commitSet, Process{Member: process.Member, Disk: process.Disk})
