@@ -23,7 +23,8 @@ Until that report, the log of the member's own window is *unconfirmed*, and the 
 | Keep the log until the member's epoch is that of the last trim | A member whose reports take longer than the time between two trims would stop all release. |
 | **The report has its trim offset, and the nodes keep the log from there** | Chosen. It needs no state in the configuration or the primary. |
 
-A node stops keeping unconfirmed log at twice the free space at which a hold is dropped, and no hold is dropped while it has such a segment to release.
+A node stops keeping unconfirmed log at twice the free space at which a hold is dropped, and no hold is dropped while it has such a segment to release,
+or for 1 s after that. Without that second, 1 of 30 seeds dropped the hold between the node's report of the release and the return of the space.
 Only that node releases it. Before, a shorter policy made an ordinary hold of this log: in `TestLogThatAwaitsAReportIsReleasedBeforeAHoldIsDropped`, one full disk made every node release it.
 A longer window still makes an ordinary hold, because the member may really have released that log. `LengthenedEpoch` tells the two apart.
 

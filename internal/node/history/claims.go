@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// diskPressureLead is how long before a disk would fill that a hold is dropped.
 	diskPressureLead = 2 * time.Second
+	// deletionDelay is how long the space of released log may take to show in a node's report.
+	deletionDelay = time.Second
 	// holderTimeout is for how long a member that has lost its link is expected back.
 	holderTimeout = 10 * time.Second
 )
@@ -211,7 +214,8 @@ func (p *Planner) findExcessiveHold(c *Cluster) (*Standby, string) {
 		}
 	}
 	for index := range p.plan.Assignments {
-		if filling := &p.plan.Assignments[index]; p.isFilling(c, filling.Member) && !p.isReleasingUnconfirmed(filling) {
+		filling := &p.plan.Assignments[index]
+		if _, isFreeing := p.freeingUntil[filling.Member]; !isFreeing && filling.IsShortOfSpace && p.isFilling(c, filling.Member) {
 			if s := p.findPinningStandby(c, filling, isDroppable); s != nil {
 				return s, "its hold would fill the disk of " + filling.Name
 			}
@@ -238,7 +242,17 @@ func (p *Planner) findPinningStandby(c *Cluster, filling *retention.Assignment, 
 	return pinning
 }
 
-// isReleasingUnconfirmed reports whether node, which is short of space, has yet to release a segment that it kept until a member reports.
+// updateFreeingNodes follows each plan. No hold is dropped for a node until the space of its unconfirmed log has returned.
+func (p *Planner) updateFreeingNodes(now time.Time) {
+	maps.DeleteFunc(p.freeingUntil, func(_ ids.MemberID, until time.Time) bool { return now.After(until) })
+	for index := range p.plan.Assignments {
+		if node := &p.plan.Assignments[index]; node.IsShortOfSpace && p.isReleasingUnconfirmed(node) {
+			p.freeingUntil[node.Member] = now.Add(deletionDelay)
+		}
+	}
+}
+
+// isReleasingUnconfirmed reports whether node has yet to release a segment that it kept until a member reports.
 func (p *Planner) isReleasingUnconfirmed(node *retention.Assignment) bool {
 	limit := min(node.KeepFrom, node.Windows.GetStart().Position)
 	end := p.keeper.log.FindSegmentStart(limit).Position

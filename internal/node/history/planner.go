@@ -76,6 +76,8 @@ type Planner struct {
 	lossProposedAt time.Time
 	verification   wire.Verification
 	handovers      map[ids.MemberID]handover
+	// freeingUntil has the nodes that are releasing unconfirmed log for lack of space.
+	freeingUntil map[ids.MemberID]time.Time
 	// verificationEnd was the end of the log when the latest verification began, and unverifiedArchive is that of wire.Directory.
 	verificationEnd   ids.Point
 	unverifiedArchive ids.RangeSet
@@ -107,7 +109,7 @@ type offer struct {
 // NewPlanner starts a term, in which a running member reports within reportTimeout.
 func NewPlanner(now time.Time, keeper *Keeper, markerEnd ids.Position, reportTimeout time.Duration) *Planner {
 	p := &Planner{keeper: keeper, markerEnd: markerEnd, startedAt: now, reportDeadline: now.Add(reportTimeout), plan: &retention.Plan{}}
-	p.initialFirst = keeper.log.GetState().First
+	p.initialFirst, p.freeingUntil = keeper.log.GetState().First, map[ids.MemberID]time.Time{}
 	if keeper.ledger != nil {
 		p.destroyed = keeper.ledger.Destroyed
 	}
@@ -210,6 +212,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	if p.updateVerification(c); archive != nil {
 		p.holdStalledLog(c, archive.Stalled)
 	}
+	p.updateFreeingNodes(c.Now)
 	return p.makeOrders(c, own)
 }
 
