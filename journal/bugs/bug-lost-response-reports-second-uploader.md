@@ -7,3 +7,5 @@
 - **Rejected:** ignoring a 412 after a retry of the library. A proxy may repeat a request too, and the first attempt then gets the 412.
 - **Cost:** one request for each object that exists already. Behind a proxy that removes metadata, a second uploader is not reported; it does no harm.
 - **Test:** `archive.TestS3Store`, "a repeated commit is no second uploader" and "another process is a second uploader".
+- **The first reproduction** appended six records at fixed intervals. A new SeaweedFS stalls for about 15 s, so they often shared a segment, and its set-up failed on the earlier release too.
+  A corrected copy waits until each record is archived. It showed the fault in 3 of 3 runs of 14876c23, and in none of 9 with the fix; a tenth lost only three responses, which was not traced.

@@ -2,9 +2,11 @@ package archive
 
 import (
 	"path"
+	"strings"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
 )
 
@@ -36,4 +38,18 @@ func TestOnlyCancellationsHaveVersion3(t *testing.T) {
 		}
 	}
 	require.Equal(t, "cancellation count", cancellationCount, 1)
+}
+
+// Up to version 3, the last field of a start's key was the offset of the last recorded release.
+func TestStartOfVersion3IsReadAndSuperseded(t *testing.T) {
+	f, store, _ := newArchivedFixture(t)
+	log, segments := f.getArchivedLog(), f.listSegments()
+	key := strings.Replace(start{expired: segments[0].End}.getKey(log), "ffffffffffffffff.json", "fffffffffffffff3.json", 1)
+	require.NoError(t, writeDocument(t.Context(), store, key, struct{}{}))
+	uploader := NewUploader(nil)
+	f.audit(uploader)
+	require.Equal(t, "end of the expired log", uploader.GetExtent().Expired, segments[0].End)
+
+	require.NoError(t, uploader.replaceStart(t.Context(), log, start{expired: segments[1].End}))
+	requireClaimedOffsets(f, 4, ids.UnboundedOffset)
 }
