@@ -69,7 +69,8 @@ func (r *Replica) VerifyArchive(ctx context.Context, from ids.Offset, duration t
 		return wire.ArchiveCheck{}, wire.NewError(wire.CodeUnavailable, "%s has no access to an archive", r.host.process.Name)
 	}
 	deadline := time.Now().Add(duration)
-	check, err := view.Log.WithRelease(view.Release).Verify(ctx, r.disk.Archive.Source, from, func() bool { return time.Now().After(deadline) })
+	log := view.Log.WithRelease(view.Release)
+	check, err := log.Verify(ctx, r.disk.Archive.Source, from, func() bool { return time.Now().After(deadline) })
 	r.waitForArchiver(ctx, suspectCheckTimeout, (*archiver.Worker).HasSuspects) // The operator acts on the result.
 	if err != nil {
 		return check, wire.NewError(wire.CodeUnavailable, "%s cannot read the archive: %v", r.host.process.Name, err)

@@ -55,11 +55,15 @@ func TestReleaseInAFullStoreGivesUpOnlyTheLogThatItNames(t *testing.T) {
 	f.awaitFinding("archive_log_missing")
 	isFull.Store(false)
 	f.awaitArchived()
-	f.AwaitFullStatus("the store has recorded the gap", func(status *admin.Status) bool { return len(status.Configuration.Archive.Released) == 0 })
+	f.AwaitFullStatus("the store has recorded the gap", func(status *admin.Status) bool {
+		return len(status.Configuration.Archive.Released) == 0
+	})
 	var shown struct{ Missing []topology.OffsetRange }
 	f.runJSON(&shown, "archive", "show", f.url, "--archive-settings", settings)
 	if len(shown.Missing) != 1 || shown.Missing[0].First != 0 || shown.Missing[0].End > 10 {
 		t.Fatalf("without the cluster, %v is missing, expected only the first segment", shown.Missing)
 	}
-	f.AwaitFullStatus("the cluster reports the same", func(status *admin.Status) bool { return slices.Equal(status.Archive.Missing, shown.Missing) })
+	f.AwaitFullStatus("the cluster reports the same", func(status *admin.Status) bool {
+		return slices.Equal(status.Archive.Missing, shown.Missing)
+	})
 }

@@ -57,7 +57,8 @@ func TestReleaseInAnOutageStartsAtTheArchivesEnd(t *testing.T) {
 		c.waitForWrites()
 		c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
 		released := c.getNewest().Archive.Released
-		c.require(len(released) == 1 && released[0].First.Position >= archived, "Released is %+v, expected one range after %d", released, archived)
+		c.require(len(released) == 1 && released[0].First.Position >= archived,
+			"Released is %+v, expected one range after %d", released, archived)
 		c.store.faultyUntil = c.now
 		c.waitFor("the release is settled", func() bool { return len(c.getNewest().Archive.Released) == 0 })
 	})

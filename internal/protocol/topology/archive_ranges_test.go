@@ -29,7 +29,8 @@ func TestLogThatReturnsToAMemberStaysReleased(t *testing.T) {
 func TestOverrideKeepsTheArchivesRangesBeforeItsFork(t *testing.T) {
 	archive := Archive{StartOffset: 40, Released: makeArchiveRanges(0, 5, 20, 40), Suspected: makeArchiveRanges(10, 15, 35, 40)}
 	archive.truncate(makeArchiveRanges(0, 30).GetEnd())
-	require.Equal(t, "archive", archive, Archive{StartOffset: 30, Released: makeArchiveRanges(0, 5, 20, 30), Suspected: makeArchiveRanges(10, 15)})
+	expected := Archive{StartOffset: 30, Released: makeArchiveRanges(0, 5, 20, 30), Suspected: makeArchiveRanges(10, 15)}
+	require.Equal(t, "archive", archive, expected)
 }
 
 func TestPendingReleasesAreBounded(t *testing.T) {
