@@ -34,9 +34,18 @@ The bound of 16 MiB on the comparison remains only where the slot proves all ear
 ## What remains
 
 **A copy that replays the database's later WAL.** A record names its predecessor only by position, and its CRC covers only itself. After records of equal lengths, the copy can therefore replay any later commit, a marker too.
-Its WAL, its history file and its replay time then equal a genuine standby's. The difference is in data files, of which the log has no digest, and which the receiver's role cannot read.
+Its WAL, its history file and its replay time then equal a genuine standby's. The difference is in data files, of which the log has no digest.
 Refusing each server that has recycled some of the log's WAL would refuse nearly every failover. `TestPostgresCannotTellACopyThatHasReplayedALaterCommit` shows the case.
 
-**A genuine server that has recycled the last commit and restarted** is in the state of a diverged copy, so any rule that admits the one admits the other. It is refused, and `wal_keep_size` prevents it.
+**A genuine server that has recycled the last commit and restarted** is in the state of a diverged copy, so any rule that admits the one admits the other. It is refused, and `wal_keep_size` prevents it. This is a known issue, not a limit: see below.
 
 **A backup whose database is lost before the marker arrives** has only a checkpoint. The previous backup replays that WAL and an earlier marker.
+
+## Review by an independent model tester
+
+| Claim | Result |
+|---|---|
+| No system can detect a copy that replays later WAL | It holds for every check of WAL and metadata. The receiver's role can read the data files, with `BASE_BACKUP`, and a backup with the log determines them. But that comparison is a complete restore, which makes the standby needless. It stays a limit, with that argument. |
+| No system can admit a genuine server that has recycled the last commit | True of that state, but the state is avoidable. `restore-wal` and `fence --dsn` run before the recycling, and could refuse a server without `wal_keep_size`, as `postgres restore` avoids it by adding the setting. It is a known issue again. |
+| Only an accepted server has the slot | [False](bugs/bug-copied-slot-admits-copy.md). |
+| PostgreSQL 19 has the checkpoint's time at offset 72 | It agrees with copies of `pg_control.h` of versions 1902, 1903 and 1905. No such server was run. |

@@ -29,7 +29,7 @@ keeps its current value, and --accept-async '' accepts no exception.
 No password is stored in the configuration. Each node reads ~/.pgpass and
 ~/.postgresql of its own user, or the files that PGPASSFILE and PGSSL* name.
 It needs PostgreSQL 15 or later, and a log that holds nothing else. It asks before
-it drops the host that is streaming, whose commits then stop.`,
+it drops a host that may have the database, whose commits then stop.`,
 		Example: "  epochlog postgres attach --host db1,db2 --user epochlog",
 	}
 	hideDSNInUsageErrors(command)

@@ -4,6 +4,7 @@
 
 **Fix.** The command has no login, so it cannot read the new server's system ID. What stops the commits is that the host that streams is no longer listed, whatever replaces it. That is now a risk of the plan, which needs a confirmation.
 
-**Cost.** The status has only the server's IP address, so dropping any host that was listed by name asks too. While no server streams, as after the loss of the database, nothing asks.
+**Cost.** The status has only the server's IP address, so dropping any host that was listed by name asks too. At first nothing asked while no server streamed, so the bug remained during each restart of the database or failover of the log.
+A lost database cannot be told from those, so dropping any host now asks then, unless the log is empty.
 
-**Test.** `TestPostgresAttachAsksBeforeItDropsTheServerThatStreams`
+**Test.** `TestPostgresAttachAsksBeforeItDropsTheServerThatStreams`, `TestPostgresAttachAsksBeforeItDropsADisconnectedServer`

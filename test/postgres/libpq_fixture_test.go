@@ -98,6 +98,11 @@ func newDistributionPoint(t testing.TB, url string) []pkix.Extension {
 	return []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 28}, Critical: true, Value: content}}
 }
 
+// newNetscapeType returns the extension nsCertType, in which 0x80 stands for a client and 0x40 for a server.
+func newNetscapeType(bits byte) []pkix.Extension {
+	return []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 16, 840, 1, 113730, 1, 1}, Value: []byte{asn1.TagBitString, 2, 6, bits}}}
+}
+
 func runOpenSSL(t testing.TB, input string, arguments ...string) string {
 	command := exec.CommandContext(t.Context(), testenv.FindProgram(t, "openssl"), arguments...)
 	command.Stdin = strings.NewReader(input)

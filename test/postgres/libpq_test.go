@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 )
@@ -179,6 +180,25 @@ func TestPostgresReceiverAndFenceLogInWithAClientCertificate(t *testing.T) {
 	f.expectStatus(3, "not in recovery", "", "postgres", "fence", "--dsn", text)
 }
 
+// It changes the process's environment, so it is not parallel.
+func TestPostgresLogsInWithRareFilesThatPsqlAccepts(t *testing.T) {
+	f, home := newLoginFixture(t), t.TempDir()
+	f.presentChain(f.root.issue("database", x509.Certificate{}))
+	trustedRoot := runOpenSSL(t, f.root.formatCertificate(), "x509", "-addtrust", "serverAuth", "-trustout")
+	require.NoError(t, os.WriteFile(filepath.Join(home, "root"), []byte(trustedRoot), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(home, ".pg_service.conf"), []byte("[clinic] # comment\n"), 0o600))
+	t.Setenv("HOME", home)
+	expectLogin := func(text, failurePattern string) {
+		psql := filepath.Join(f.installation.binaryDirectory, "psql")
+		require.NoError(t, exec.CommandContext(t.Context(), psql, "-wX", "-c", sslQuery, "-d", text).Run())
+		_, err := logIn(t, text)
+		knownbug.ExpectFailure(t, "A few rare files that `psql` accepts fail here", failurePattern, err)
+	}
+	expectLogin(fmt.Sprintf("%s sslmode=verify-ca sslrootcert='%s/root'", f.dsn, home), "unknown authority")
+	t.Setenv("PGSERVICE", "clinic")
+	expectLogin(f.dsn, "failed to read service")
+}
+
 func listSyntaxCases() []loginCase {
 	return []loginCase{
 		{name: "quoting", dsn: ` user = 'scram'password=s:e\\c\ &ret\  sslmode	=disable`, expected: withoutTLS},
@@ -329,6 +349,10 @@ func (f *loginFixture) listClientCertificateCases() []loginCase {
 		{name: "other key", dsn: text, files: newFiles(indirect.formatKey()), expected: "does not match"},
 		{name: "world-readable key", dsn: text, files: plain, modes: map[string]os.FileMode{keyPath: 0o604}, expected: "chmod 600"},
 		{name: "group-readable key", dsn: text, files: plain, modes: map[string]os.FileMode{keyPath: 0o640}, expected: groupOutcome},
+		{
+			name: "byte order marks", dsn: text, expected: withTLS,
+			files: homeFiles{certificatePath: "\ufeff" + client.formatCertificate(), keyPath: "\ufeff" + client.formatKey()},
+		},
 		{name: "DER key", dsn: text, files: convertKey("pkey", "-outform", "DER"), expected: withTLS},
 		{name: "PKCS 8 key", dsn: text + "sslpassword=phrase", files: encrypted, expected: withTLS},
 		{name: "wrong sslpassword", dsn: text + "sslpassword=other", files: encrypted, expected: "sslpassword"},
@@ -378,6 +402,8 @@ func (f *loginFixture) listRevocationCases(leaf testCertificate) []loginCase {
 		newCase("revoked", "", listPath, revoking, "is revoked"),
 		newCase("revoked with require", "sslmode=require", listPath, revoking, "is revoked"),
 		newCase("list without a root", "sslmode=require sslrootcert=$HOME/absent", listPath, revoking, withTLS),
+		newCase("list with a byte order mark", "", listPath, "\ufeff"+revoking, "is revoked"),
+		newCase("root with a byte order mark", "", rootPath, "\ufeff"+f.root.formatCertificate(), withTLS),
 		newCase("newer list", "", listPath, clean+revoking, "is revoked"),
 		newCase("expired list", "", listPath, f.root.formatList(30*time.Hour, nil), uncovered),
 		newCase("future list", "", listPath, f.root.formatList(-time.Hour, nil), uncovered),
@@ -407,6 +433,9 @@ func (f *loginFixture) checkHostNames(t *testing.T) {
 		{"db.invalid", x509.Certificate{IPAddresses: []net.IP{{127, 0, 0, 2}}}, map[string]string{"db.invalid": withTLS, "127.0.0.1": mismatch}},
 		{"db.invalid", x509.Certificate{NotAfter: time.Now().Add(-time.Hour)}, map[string]string{"db.invalid": "expired"}},
 		{"db.invalid", x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}, map[string]string{"db.invalid": "key usage"}},
+		{"db.invalid", x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}, map[string]string{"db.invalid": "key usage"}},
+		{"db.invalid", x509.Certificate{ExtraExtensions: newNetscapeType(0x80)}, map[string]string{"db.invalid": "nsCertType"}},
+		{"db.invalid", x509.Certificate{ExtraExtensions: newNetscapeType(0xc0)}, map[string]string{"db.invalid": withTLS}},
 	} {
 		f.presentChain(f.root.issue(current.commonName, current.template))
 		for host, expected := range current.outcomes {

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
@@ -30,6 +31,21 @@ func TestPostgresRepeatedAttachKeepsOmittedSettings(t *testing.T) {
 	attachDatabase("--slot=second")
 	expected.Slot, expected.SSLMode, expected.AcceptedNames = "third", "prefer", nil
 	attachDatabase("--slot=third", "--sslmode=prefer", "--accept-async=")
+}
+
+func TestPostgresAttachAsksBeforeItDropsADisconnectedServer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startAttachedPrimary()
+	primary.stop(syscall.SIGINT)
+	f.awaitDatabase("detached", func(database *admin.DatabaseStatus) bool { return !database.Attached })
+	other := startProxy(t, "")
+	other.setBlocked(true)
+	if result := f.cluster.Run("", "postgres", "attach", "--host", other.address); result.Status == 0 ||
+		!strings.Contains(result.Stderr, "its commits stop returning") || !strings.Contains(result.Stderr, "--yes") {
+		t.Fatalf("attach gave %v, expected a refusal that asks for --yes", result)
+	}
+	primary.restart("primary", synchronousSetting).execute("INSERT INTO commits VALUES (1)")
 }
 
 func TestPostgresAttachAsksBeforeItDropsTheServerThatStreams(t *testing.T) {

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
@@ -299,12 +301,16 @@ func TestPostgresAcceptsACompleteRecoveryWithoutWALKeepSize(t *testing.T) {
 	restored.execute("INSERT INTO commits VALUES (2)")
 }
 
-// After a restart, that server has no more evidence than a diverged copy.
-func TestPostgresRefusesARestartedRecoveryWithoutWALKeepSize(t *testing.T) {
+// After a restart, that server has no more evidence than a diverged copy, since restore-wal has not made it keep any.
+func TestPostgresAcceptsARestartedRecoveryWithoutWALKeepSize(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	f.recoverWithoutWALKeepSize().stop(syscall.SIGINT)
-	f.expectUnproven(f.startServer("restored", synchronousSetting).awaitWritable())
+	var err error
+	if receiver, cause := f.offerServer(f.startServer("restored", synchronousSetting).awaitWritable()); receiver == nil {
+		err = errors.New(cause)
+	}
+	knownbug.ExpectFailure(t, "A recovery without `wal_keep_size` can be refused", "cannot prove", err)
 }
 
 // The copy's last commit has the position and the length of the log's, but another time.

@@ -136,26 +136,33 @@ func diagnoseDatabase(status *Status) (findings findingList) {
 func (p planner) describeDatabaseChange() {
 	if database := p.next.Database; database != nil {
 		p.addNote("each sync-eligible node must reach %s with sslmode %s, and have the password of %s in its own ~/.pgpass", strings.Join(database.Hosts, ", "), database.SSLMode, database.User)
-		if p.mayDropSource() {
-			p.addRisk("the log receives the WAL of %s, which may not be among these hosts; if it is not, its commits stop returning, "+
-				"and a server of another database (with another system ID) is refused in its place", p.status.Database.Server)
+		if dropped := p.findDroppedSource(); dropped != "" {
+			p.addRisk("%s is no longer listed; if the log's database runs there, its commits stop returning, "+
+				"and a server of another database (with another system ID) is refused in its place", dropped)
 		}
 	} else {
 		p.addRisk("the database's commits wait until `epochlog postgres receive` runs, and its slot %s retains WAL until you drop it", p.previous.Database.Slot)
 	}
 }
 
-// mayDropSource reports whether the change may end the stream of the embedded receiver for good. The status has
-// only the IP address of its server, so that may be any former host that has a name.
-func (p planner) mayDropSource() bool {
+// findDroppedSource returns a former host whose stream the change may end for good, or "". The status has only the IP address
+// of the server that streams, so that may be any host that has a name. While none streams, any host may be merely restarting.
+func (p planner) findDroppedSource() string {
 	current, hosts := p.status.Database, p.next.Database.Hosts
-	if p.previous.Database == nil || current == nil || !current.IsEmbedded || slices.Contains(hosts, current.Server) {
-		return false
+	if p.previous.Database == nil || current == nil {
+		return ""
 	}
-	return slices.ContainsFunc(p.previous.Database.Hosts, func(former string) bool {
+	isEmpty := p.status.MinSavedOffset == 0
+	if current.Attached && (!current.IsEmbedded || slices.Contains(hosts, current.Server)) || !current.Attached && isEmpty {
+		return ""
+	}
+	for _, former := range p.previous.Database.Hosts {
 		address, err := netip.ParseAddrPort(former)
-		return !slices.Contains(hosts, former) && (err != nil || address.String() == current.Server)
-	})
+		if !slices.Contains(hosts, former) && (!current.Attached || err != nil || address.String() == current.Server) {
+			return former
+		}
+	}
+	return ""
 }
 
 // assessDatabase waits until the database of a committed change is attached.

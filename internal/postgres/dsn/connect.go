@@ -93,7 +93,8 @@ func (h Host) connect(ctx context.Context, database string, settings map[string]
 		config.LookupFunc = func(context.Context, string) ([]string, error) { return []string{address}, nil }
 		config.Password = prepareForSCRAM(password)
 		conn, addressFailures := h.connectAddress(ctx, config)
-		if config.Password != password && hasSQLState(addressFailures, stateInvalidPassword) { // The other methods take it unchanged.
+		// The other methods take it unchanged. ldap, pam and radius do not refuse with stateInvalidPassword.
+		if config.Password != password && hasSQLState(addressFailures, classInvalidAuthorization) {
 			config.Password = password
 			conn, addressFailures = h.connectAddress(ctx, config)
 		}

@@ -105,7 +105,7 @@ func (p parameters) loadClientCertificate(trusted *trustStore) (*tls.Certificate
 	if err != nil {
 		return nil, fmt.Errorf("sslkey for %s: %w", path, err)
 	}
-	certificate, err := tls.X509KeyPair(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
+	certificate, err := tls.X509KeyPair(removeByteOrderMarks(content), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
 	if err != nil {
 		return nil, fmt.Errorf("sslcert %s with sslkey %s: %w", path, keyPath, err)
 	}
@@ -138,8 +138,13 @@ func decodeKey(content []byte, password string) ([]byte, error) {
 	return x509.MarshalPKCS8PrivateKey(key)
 }
 
+// removeByteOrderMarks drops what Windows tools put before a PEM block. OpenSSL skips it, but encoding/pem would skip the block.
+func removeByteOrderMarks(content []byte) []byte {
+	return bytes.ReplaceAll(content, []byte("\ufeff-----BEGIN "), []byte("-----BEGIN "))
+}
+
 func decodePEM(content []byte) (blocks []*pem.Block) {
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(removeByteOrderMarks(content)); block != nil; block, rest = pem.Decode(rest) {
 		blocks = append(blocks, block)
 	}
 	return blocks

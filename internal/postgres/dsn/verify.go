@@ -17,10 +17,13 @@ const (
 	// minRSABits is the bound of OpenSSL's default security level.
 	minRSABits      = 2048
 	serverKeyUsages = x509.KeyUsageDigitalSignature | x509.KeyUsageKeyEncipherment | x509.KeyUsageKeyAgreement
+
+	netscapeServerBitIndex = 1
 )
 
 var (
 	commonNameID      = asn1.ObjectIdentifier{2, 5, 4, 3}
+	netscapeTypeID    = asn1.ObjectIdentifier{2, 16, 840, 1, 113730, 1, 1}
 	domainNamePattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)+$`)
 )
 
@@ -78,14 +81,18 @@ func (s *trustStore) verifyChain(sent []*x509.Certificate) error {
 	if err != nil {
 		return fmt.Errorf("the server's certificate failed verification against sslrootcert: %w", err)
 	}
-	if sent[0].KeyUsage != 0 && sent[0].KeyUsage&serverKeyUsages == 0 {
-		return fmt.Errorf("the key usage of the certificate %q is not that of a TLS server", sent[0].Subject)
+	if err := checkServerPurpose(sent[0]); err != nil {
+		return err
 	}
 	// OpenSSL builds one chain, so a revocation in any must count.
 	for _, chain := range chains {
 		for index, certificate := range chain {
 			if key, isRSA := certificate.PublicKey.(*rsa.PublicKey); isRSA && key.N.BitLen() < minRSABits {
 				return fmt.Errorf("the certificate %q has an RSA key of %d bits, expected %d", certificate.Subject, key.N.BitLen(), minRSABits)
+			}
+			// crypto/x509 takes anyExtendedKeyUsage for serverAuth, and OpenSSL does not.
+			if usages := certificate.ExtKeyUsage; len(usages) > 0 && !slices.Contains(usages, x509.ExtKeyUsageServerAuth) {
+				return fmt.Errorf("the extended key usage of the certificate %q lacks serverAuth", certificate.Subject)
 			}
 			if err := checkCommonNameConstraints(sent[0], certificate); err != nil {
 				return err
@@ -96,6 +103,23 @@ func (s *trustStore) verifyChain(sent []*x509.Certificate) error {
 			if err := s.revocations.checkCertificate(certificate, chain[min(index+1, len(chain)-1)]); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// checkServerPurpose checks the extensions of a server's own certificate that crypto/x509 ignores.
+func checkServerPurpose(leaf *x509.Certificate) error {
+	if leaf.KeyUsage != 0 && leaf.KeyUsage&serverKeyUsages == 0 {
+		return fmt.Errorf("the key usage of the certificate %q is not that of a TLS server", leaf.Subject)
+	}
+	for _, extension := range leaf.Extensions {
+		if !extension.Id.Equal(netscapeTypeID) {
+			continue
+		}
+		var types asn1.BitString
+		if _, err := asn1.Unmarshal(extension.Value, &types); err != nil || types.At(netscapeServerBitIndex) == 0 {
+			return fmt.Errorf("the nsCertType of the certificate %q is not that of a TLS server", leaf.Subject)
 		}
 	}
 	return nil

@@ -65,7 +65,7 @@ func CheckIdentity(ctx context.Context, a *logview.View, source *pgserver.Server
 	if isReplayed, err := hasReplayedLastTransaction(ctx, a, source, shared); isReplayed || err != nil && !pgserver.IsLoginRefused(err) {
 		return err
 	}
-	return fmt.Errorf("%w before %s: that came from %s, and this server has neither the slot nor a commit of it; %s, with wal_keep_size set; "+
+	return fmt.Errorf("%w before %s: that came from %s, and this server has no commit of it; %s, with wal_keep_size set; "+
 		"or to keep this server's data instead, start the log over with `epochlog trim`, and take a new base backup",
 		ErrUnproven, shared, cmp.Or(last.Host, "an unknown host"), adviceToRestore)
 }
@@ -89,7 +89,7 @@ func hasReplayedLastTransaction(ctx context.Context, a *logview.View, source *pg
 
 // hasConfirmed reports whether the slot shows that the server was accepted before, and retains all that it has not confirmed up to end.
 func hasConfirmed(s *pgserver.Server, end walformat.LSN) bool {
-	return s.SlotStart != 0 && s.SlotStart <= end
+	return s.IsSlotOwn && s.SlotStart != 0 && s.SlotStart <= end
 }
 
 // CompareWAL compares the WAL backward from shared, and fails at a difference. It returns the LSN of an equal record that no two
@@ -127,7 +127,7 @@ func CompareWAL(ctx context.Context, a *logview.View, source *pgserver.Server, s
 			}
 		}
 		// The slot proves all that precedes it, so a bulk load does not delay a failover of the log by all of its WAL.
-		if shared.LSN-from >= logview.MaxComparedBytes && from <= source.SlotStart {
+		if shared.LSN-from >= logview.MaxComparedBytes && source.IsSlotOwn && from <= source.SlotStart {
 			break
 		}
 	}

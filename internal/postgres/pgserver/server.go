@@ -43,6 +43,8 @@ type Server struct {
 	HasSlot     bool
 	// SlotStart is the oldest WAL that the slot retains, or 0 if it retains none.
 	SlotStart walformat.LSN
+	// IsSlotOwn is true if a receiver may have created the slot. On a new timeline it is a copy, as Patroni makes on every standby.
+	IsSlotOwn bool
 	// UniqueLSN is a record near the log's end that only this server or its ancestor can have written, or 0 if none is known.
 	UniqueLSN walformat.LSN
 	// maxClockOffset bounds how far the server's clock is ahead of this host's. ReadWAL sets it.

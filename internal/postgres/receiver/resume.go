@@ -36,6 +36,9 @@ func (r *receiver) planResume(ctx context.Context, a *logview.View, source *pgse
 	if err == nil {
 		err = source.ReadSlot(ctx, quoteSlot(r.options.Slot))
 	}
+	// The last source itself is on a new timeline if it has sent only WAL of the parent so far.
+	isLastSource := source.Flushed.Timeline == last.Timeline && !source.HasMovedFrom(last.Host)
+	source.IsSlotOwn = source.Flushed.Timeline == a.Last.Timeline || isLastSource
 	if err == nil {
 		source.UniqueLSN, err = lineage.CompareWAL(ctx, a, source, shared)
 	}
