@@ -25,10 +25,10 @@ The primary computes them, since after a restart in an outage only its ledger kn
 
 A report settles only the release whose epoch it names. Otherwise an old report could remove a range that was just released again.
 
-A change is limited to 8 KiB, so one release has 32 ranges, and 64 can be pending. Held log takes at most 8, and is merged to fit: many scattered losses must not keep a release from freeing a disk.
+A change is limited to 8 KiB, so one release has 32 ranges, and 64 can be pending. Held log comes first, 8 ranges are reserved for it, and it is merged only if it does not fit: many scattered losses must not keep a release from freeing a disk.
 Log that only the archive has is never merged into a range of losses. Further losses stay reported, and the plan says to run the command again.
 
-If no extent and no ledger survive, as after an override in an outage, nobody knows where the archive ends. The release then names all log that the nodes hold for it.
+If no extent and no ledger survive, as after an override in an outage, nobody knows where the archive ends. The release then [names no log](bugs/bug-release-names-other-log.md), and only ends the hold.
 
 ## Suspected log
 
@@ -38,9 +38,9 @@ A new primary holds that log, and has its uploader read one of those objects in 
 - Only log of a member is listed, since nothing else can be held. That also bounds what is read again when more than 32 ranges are merged.
 - A stalled read is no evidence yet, and a slow store stalls every read. Committing each would cost an epoch a second, so stalls share the interval of 5 s.
 - A node's report has 128 failures. Further ones used to depend on a marker; they are now merged into one range that is read again.
-- Without a witness majority the primary still holds the log from memory, the reporter repeats its report, and `verify` warns.
+- Without a witness majority the primary still holds the log, [the ledger has it](bugs/bug-uncommitted-hold-is-dropped.md), and `verify` warns.
 
-This replaced the archive's `damaged` entry in the ledger with its rules for overrides and asynchronous standbys, the orphans and stalls in the orders, the split of merged suspects in the uploader, and the released offset in `starts/`.
+This replaced the orphans and stalls in the orders, the split of merged suspects in the uploader, and the released offset in `starts/`.
 
 **The markers in `suspects/` stay.** The plan was to delete them. But they are the only record of a damaged object that no member has, whose number has no bound, and `archive show` needs them without a cluster.
 They are also the only route for a node that is cut off from the primary. No hold of a connected node's report depends on them any more.
@@ -65,3 +65,12 @@ A node that still knows an earlier archive at the same URL has an agreed ID too.
 
 The simulator now also releases the archive's hold in outages of the store. It fails if the store records a gap with a record that no configuration has released, or if either field is not empty in the end.
 2,000 new seeds passed on the final code.
+
+
+## An independent check
+
+An independent model tester, which had not written the code, attacked it on real processes and in the simulator. It found [a regression](bugs/bug-uncommitted-hold-is-dropped.md) and [five ways for a release to give up other log than it should](bugs/bug-release-names-other-log.md).
+These held: a hold and an unrecorded release across an upgrade from 14876c23, and a release after a restart of every node on disks without a free byte.
+
+It also checked the README's limit on an object that nobody has read. The first part holds: two runs that differ only in damage after the last read look the same to every node until the next read, and keeping a copy until then means never releasing one.
+So does the part on a node that crashes before it answers, since that run equals one without the read.

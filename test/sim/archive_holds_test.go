@@ -189,8 +189,11 @@ func TestNewArchiveMakesNoNodeCopyALongerWindow(t *testing.T) {
 		c.setOwnWindow(c.n1, "until_trim")
 		position := ids.Position(c.writeHistory(32<<10)) + 1
 		c.writeHistory(512 << 10)
-		c.waitFor("n4 has released the old log", func() bool { return c.n4.getNode().first > position })
-		firstOffset := c.n4.getNode().log.GetState().First.Offset
+		firstOffset := ids.UnboundedOffset // The nodes release each segment at slightly different times, and the archive takes what any has.
+		for _, h := range []*host{c.sync1, c.sync2, c.n4, c.n5, c.n6} {
+			c.waitFor(h.Name+" has released the old log", func() bool { return h.getNode().first > position })
+			firstOffset = min(firstOffset, h.getNode().log.GetState().First.Offset)
+		}
 		c.setPolicy("archive_url", archiveURL)
 		c.waitFor("the old log is archived", func() bool {
 			status := c.getArchiveStatus()

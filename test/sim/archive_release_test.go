@@ -84,3 +84,112 @@ func TestLogOfABadObjectIsHeldWithoutWitnessesAndCommittedOnTheirReturn(t *testi
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
 	})
 }
+
+func TestUncommittedHoldOfABadObjectSurvivesACrashOfEveryNode(t *testing.T) {
+	for name, hasOverride := range map[string]bool{"restart": false, "override": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, giveWindowOf512KiB, func(c *scenario) {
+				segment := c.archiveOlderLog()
+				c.flipObjectBit(segment.Key)
+				c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+				applyToEach(c.witnesses, (*host).cutPower)
+				c.requireFailedRead(c.sync1, segment)
+				c.runFor(3 * time.Second)
+				applyToEach(c.listHosts(kindNode), (*host).cutPower)
+				c.runFor(time.Second)
+				c.require(len(c.getNewest().Archive.Suspected) == 0, "the hold is committed without a witness")
+				applyToEach(c.witnesses, (*host).startProcess)
+				if hasOverride {
+					applyToEach([]*host{c.n4, c.n5, c.n6}, (*host).startProcess)
+					c.runFor(5 * time.Second)
+					c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+					c.runFor(3 * time.Second)
+				}
+				applyToEach(c.listHosts(kindNode), (*host).startProcess)
+				err := c.checkReplacementBeforeRelease(segment)
+				c.require(err == nil, "%v", err)
+			})
+		})
+	}
+}
+
+// After the restart, only Archive.Suspected holds the object's log.
+func TestReleaseNamesTheSuspectedLogWhoseHoldItEnds(t *testing.T) {
+	runScenario(t, giveWindowOf512KiB, func(c *scenario) {
+		segment := c.archiveOlderLog()
+		c.flipObjectBit(segment.Key)
+		c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+		c.requireFailedRead(c.sync1, segment)
+		c.writeHistory(512 << 10)
+		c.runFor(2 * time.Second)
+		c.store.fault = errors.New("connection refused")
+		c.restartEveryNode()
+		c.waitForWrites()
+		release := makeArchiveRelease(c.getArchiveStatus())
+		unnamed := ids.NewRangeSet(segment.GetRange()).Subtract(release.Lost)
+		c.require(len(unnamed) == 0, "the release names %+v, expected %+v too", release.Lost, unnamed)
+		c.store.destroyed = ids.RangeSet{segment.GetRange()}
+		c.ledger.gone = c.ledger.gone.Union(c.store.destroyed) // The ledger does not see a flipped bit in an object.
+		c.commitChange(release)
+		c.waitFor("n6 has released the segment", func() bool { return c.n6.getNode().first >= segment.End.Position })
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
+	})
+}
+
+func TestArchiveOnFullAcceptsNoLossOfAnOlderObject(t *testing.T) {
+	configure := func(p *parameters) { useArchive(p); p.policy.Archive.AllowsGap, p.policy.Archive.Age = true, 0 }
+	runScenario(t, configure, func(c *scenario) {
+		c.maxRecordBytes = 1000
+		c.saveBytes(128 << 10)
+		segment := c.findObject(16 << 10)
+		c.waitFor("the nodes have released the segment", func() bool { return c.haveRunningNodesReleased(segment.End.Position) })
+		c.deleteSegments(func(stored archive.Segment) bool { return stored.Key == segment.Key })
+		c.store.destroyed = ids.RangeSet{segment.GetRange()}
+		isReported := func() bool {
+			return slices.Equal(c.getArchiveStatus().Extent.Missing, ids.RangeSet{segment.GetRange()})
+		}
+		c.waitFor("the loss is reported", isReported)
+		c.waitFor("the loss is recorded", func() bool { return len(c.getNewest().Losses) > 0 })
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
+		c.saveBytes(128 << 10)
+		c.saveBytes(128 << 10)
+		c.store.faultyUntil = 0
+		c.waitFor("the gap is recorded", func() bool {
+			return c.getArchiveStatus().Extent.Gap != nil && len(c.getNewest().Archive.Released) == 0
+		})
+		c.require(isReported(), "%+v is missing, expected %+v", c.getArchiveStatus().Extent.Missing, segment.GetRange())
+		c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
+	})
+}
+
+// An override drops the ledger, so in an outage nobody knows where the archive ends.
+func TestReleaseAfterAnOverrideInAnOutageGivesUpNoArchivedObject(t *testing.T) {
+	runScenario(t, useArchiveForever, func(c *scenario) {
+		c.setOwnWindow(c.n6, "until_trim")
+		position := ids.Position(c.writeHistory(32<<10)) + 1
+		c.writeHistory(128 << 10)
+		c.runFor(2 * time.Second)
+		segment := c.findObject(position)
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), c.now+time.Hour
+		unarchived := ids.Position(c.writeHistory(32 << 10))
+		c.writeHistory(64 << 10)
+		applyToEach(c.listHosts(kindNode), (*host).killProcess)
+		applyToEach([]*host{c.n1, c.n4, c.n5, c.n6}, (*host).startProcess)
+		c.runFor(5 * time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindTrustDisks})
+		applyToEach(c.listHosts(kindNode), (*host).startProcess)
+		c.waitForWrites()
+		c.runFor(2 * time.Second)
+		c.require(c.getArchiveStatus().Extent == nil, "the archive's extent is known after the override")
+		c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
+		c.waitFor("the hold has ended", func() bool { return c.n4.getNode().first > unarchived })
+		c.deleteSegments(func(stored archive.Segment) bool { return stored.Key == segment.Key })
+		c.store.fault = archive.ErrFull
+		c.waitFor("the deleted object is missing", func() bool {
+			extent := c.getArchiveStatus().Extent
+			return extent != nil && slices.Contains(extent.Missing, segment.GetRange())
+		})
+		c.store.faultyUntil = c.now
+		c.waitFor("n6 has filled each hole", func() bool { return len(c.getArchiveStatus().Extent.Ranges) == 1 })
+	})
+}

@@ -261,8 +261,11 @@ func (s *simulation) checkRecordedLoss(previous *topology.Configuration, change 
 	if kept := s.findRecords(recorded.Subtract(s.ledger.gone).Subtract(s.selectGone(recorded, previous))); kept != nil {
 		s.fail(checkCopies, "%+v is recorded as lost, and a holder has it", kept.Start)
 	}
-	if unexplained := s.selectUnexplained(recorded); s.findRecords(unexplained) != nil {
-		s.fail(checkCopies, "%+v is recorded as lost, without a disk fault, a limit or an operator's permission", unexplained)
+	for _, lost := range change.Lost { // A window's start may have an earlier position than its first record.
+		unexplained := s.selectUnexplained(s.selectFollowed(ids.RangeSet{lost})).SelectFrom(lost.First)
+		if s.findRecords(unexplained) != nil {
+			s.fail(checkCopies, "%+v is recorded as lost, without a disk fault, a limit or an operator's permission", unexplained)
+		}
 	}
 }
 

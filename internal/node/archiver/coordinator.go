@@ -274,10 +274,12 @@ func (c *Coordinator) findConfirmation(now time.Time, cluster *Cluster) (topolog
 	configuration := cluster.Configuration
 	id, nodeCount := c.chooseStore(now, cluster)
 	change := topology.Change{Kind: topology.KindConfirmArchive, Value: string(id), Reason: fmt.Sprintf("%d of %d nodes reach it", nodeCount, len(configuration.Members))}
-	if len(configuration.Archive.Ancestors) == 0 {
-		window := retention.Claim{cluster.Plan.Find(cluster.Members[0].ID).Windows[0]}
-		change.Offset = min(window.Select(cluster.Plan.Owed).GetFirst().Offset, max(cluster.findFirstHeldOffset(), cluster.Log.GetState().First.Offset))
+	if len(configuration.Archive.Ancestors) > 0 { // Its first configuration has released the log before its start.
+		return change, nodeCount > 0
 	}
+	window := retention.Claim{cluster.Plan.Find(cluster.Members[0].ID).Windows[0]}
+	firstOffset := max(cluster.findFirstHeldOffset(), cluster.Log.GetState().First.Offset)
+	change.Offset = min(window.Select(cluster.Plan.Owed).GetFirst().Offset, firstOffset)
 	if start := max(change.Offset, configuration.Archive.StartOffset); start > 0 {
 		change.Lost = ids.NewRangeSet(ids.Range{End: cluster.Log.FindSegmentStart(cluster.Log.FindReleaseLimit(start))})
 	}
@@ -304,6 +306,7 @@ func (c *Coordinator) chooseStore(now time.Time, cluster *Cluster) (id topology.
 func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last *wire.Account) retention.Holder {
 	holder := c.describeExtent(configuration, last)
 	holder.Writers, holder.Uploader, holder.Stalled = c.writers, c.uploader, c.listDoubtfulLog()
+	holder.Uncommitted = c.uncommitted.Subtract(c.durable)
 	unreadable := holder.Has.Intersect(c.listFailedReads(c.getCurrentExtent()))
 	holder.Has, holder.Pending = holder.Has.Subtract(unreadable), holder.Pending.Union(unreadable)
 	if c.extent != nil {
@@ -327,7 +330,7 @@ func (c *Coordinator) describeExtent(configuration *topology.Configuration, last
 	if !c.isExtentCurrent {
 		if last != nil && !last.IsUnknown && last.Archive == holder.Archive {
 			holder.Account, holder.Contact = *last, retention.Silent
-			holder.Damaged = nil // MigrateSuspects has taken it.
+			holder.Damaged = nil // InheritSuspects has taken it.
 			holder.IsLastObjectUnread = cmp.Or(extent, new(wire.ArchiveExtent)).End.Position < last.End
 		}
 		return holder

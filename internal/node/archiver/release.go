@@ -10,34 +10,65 @@ import (
 )
 
 const (
-	// maxHeldRanges of a release are for log that the nodes hold, so that many lost objects cannot keep it from freeing a disk.
-	maxHeldRanges = 8
+	// reservedRangeCount is kept for log that the nodes hold, so that many lost objects cannot keep a release from freeing a disk.
+	reservedRangeCount = 8
 	// partialSettleInterval bounds the epochs that a released range costs while its log is being uploaded.
 	partialSettleInterval = time.Minute
 )
 
-// DescribeRelease returns the release of the log before end. It names only what the archive is known to lack now, so
-// that a later loss is reported. omittedCount is the number of lost ranges for which it has no room.
+// DescribeRelease returns the change of `archive release`. It names only what the archive is known or suspected
+// to lack now, so that a later loss is reported. omittedCount is the number of lost ranges for which it has no room.
 func (c *Coordinator) DescribeRelease(cluster *Cluster, end ids.Point) (release topology.ArchiveRelease, omittedCount int) {
-	release.Offset = end.Offset
-	archive, later := cluster.Plan.Find(topology.ArchiveHolder), ids.NewSuffix(end)
-	if archive == nil {
+	release = c.describeHeldRelease(cluster, end, c.recheck.Get().Ranges)
+	if c.extent == nil {
 		return release, 0
 	}
-	unarchived := selectOverlapping(selectKnownLog(cluster.Plan).Subtract(archive.Has), archive.Held)
+	lost := c.extent.Missing.Union(c.extent.Damaged).Subtract(ids.NewSuffix(end)).Subtract(release.Ranges)
+	count := max(0, min(len(lost), countFreeRanges(cluster, reservedRangeCount)-len(release.Ranges)))
+	release.Ranges = release.Ranges.Union(lost[:count])
+	return release, len(lost) - count
+}
+
+// DescribeGap returns the release of archive_on_full = "gap". It accepts no loss that holds no log, since that frees no space.
+func (c *Coordinator) DescribeGap(cluster *Cluster, end ids.Point) topology.ArchiveRelease {
+	return c.describeHeldRelease(cluster, end, nil)
+}
+
+// describeHeldRelease names suspected, and the log before end that the nodes hold because the archive lacks it.
+func (c *Coordinator) describeHeldRelease(cluster *Cluster, end ids.Point, suspected ids.RangeSet) topology.ArchiveRelease {
+	held := c.listUnarchivedLog(cluster).Union(suspected).Subtract(ids.NewSuffix(end))
+	maxCount := max(countFreeRanges(cluster, reservedRangeCount), min(countFreeRanges(cluster, 0), reservedRangeCount), 1)
+	return topology.ArchiveRelease{Offset: end.Offset, Ranges: coalesceRanges(held, maxCount)}
+}
+
+// countFreeRanges returns how many ranges one release can add, and still leave room for reservedCount.
+func countFreeRanges(cluster *Cluster, reservedCount int) int {
+	return min(topology.MaxArchiveRanges, topology.MaxReleasedRanges-len(cluster.Configuration.Archive.Released)-reservedCount)
+}
+
+// listUnarchivedLog returns the log after the archive's end, and the older log that is held because its object is unreadable.
+// It returns none if that end is unknown, since any guess may include an intact object, whose loss would then pass for a gap.
+func (c *Coordinator) listUnarchivedLog(cluster *Cluster) ids.RangeSet {
+	archive, agreed := cluster.Plan.Find(topology.ArchiveHolder), &cluster.Configuration.Archive
+	switch {
+	case agreed.ID == "" && len(agreed.Ancestors) > 0:
+		return ids.NewSuffix(agreed.Ancestors[len(agreed.Ancestors)-1].End)
+	case agreed.ID == "":
+		return ids.NewSuffix(ids.Point{})
+	case archive == nil || archive.Contact == retention.Unknown:
+		return nil
+	}
+	lacking := selectKnownLog(cluster.Plan).Subtract(archive.Has)
+	if c.isExtentCurrent && c.extent.IsPartial { // Has omits the objects that are yet to be listed.
+		lacking = lacking.Intersect(archive.Unreadable.Union(archive.Pending))
+	}
+	held := selectOverlapping(lacking, archive.Held)
 	if last := archive.Has.GetEnd(); c.isExtentCurrent {
-		unarchived = unarchived.Union(ids.NewSuffix(c.extent.End))
-	} else if archive.Contact != retention.Unknown && last.Position == archive.End {
-		unarchived = unarchived.Union(ids.NewSuffix(last))
+		return held.Union(ids.NewSuffix(c.extent.End))
+	} else if last.Position == archive.End {
+		return held.Union(ids.NewSuffix(last))
 	}
-	release.Ranges = coalesceRanges(unarchived.Subtract(later), maxHeldRanges)
-	if c.extent != nil {
-		lost := c.extent.Missing.Union(c.extent.Damaged).Subtract(later).Subtract(release.Ranges)
-		freeCount := topology.MaxReleasedRanges - len(cluster.Configuration.Archive.Released) - maxHeldRanges
-		count := max(0, min(len(lost), min(topology.MaxArchiveRanges, freeCount)-len(release.Ranges)))
-		release.Ranges, omittedCount = release.Ranges.Union(lost[:count]), len(lost)-count
-	}
-	return release, omittedCount
+	return held
 }
 
 // selectKnownLog returns the log that the members have reported, readable or not.

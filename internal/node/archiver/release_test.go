@@ -39,6 +39,31 @@ func TestReleaseNamesWhatTheArchiveLacks(t *testing.T) {
 	require.Equal(t, "Released after a second release", f.Configuration.Archive.Released, newRanges(10, 20, 110, 120, 150, 300))
 }
 
+func TestReleaseMergesNoRangesThatFit(t *testing.T) {
+	f, extent := newHoldingFixture(), &wire.ArchiveExtent{End: newPoint(100 + 2*(topology.MaxArchiveRanges-1))}
+	for position := 100; position < int(extent.End.Position); position += 2 {
+		extent.Missing = append(extent.Missing, newRanges(position, position+1)...)
+		extent.Ranges = append(extent.Ranges, newRanges(position+1, position+2)...)
+	}
+	f.reportExtent(extent)
+	f.commitRelease(t, 200)
+	require.Equal(t, "released log that is intact", extent.Ranges.Intersect(f.Configuration.Archive.Released), nil)
+	require.Equal(t, "lost log that is not released", extent.Missing.Subtract(f.Configuration.Archive.Released), nil)
+}
+
+func TestReleaseDuringTheFirstListingNamesNoUnlistedLog(t *testing.T) {
+	f := newHoldingFixture()
+	f.reportExtent(&wire.ArchiveExtent{Ranges: newRanges(130, 150), End: newPoint(150), IsPartial: true})
+	f.commitRelease(t, 200)
+	require.Equal(t, "Released", f.Configuration.Archive.Released, newRanges(150, 200))
+}
+
+func TestAutomaticGapNamesOnlyHeldLog(t *testing.T) {
+	f := newHoldingFixture()
+	f.reportExtent(&wire.ArchiveExtent{Ranges: newRanges(0, 10, 20, 110, 120, 150), End: newPoint(150), Missing: newRanges(10, 20, 110, 120)})
+	require.Equal(t, "named log", f.DescribeGap(&f.Cluster, newPoint(200)).Ranges, newRanges(110, 120, 150, 200))
+}
+
 func TestManyLossesDoNotKeepAReleaseFromFreeingTheDisks(t *testing.T) {
 	f, extent := newHoldingFixture(), &wire.ArchiveExtent{End: newPoint(1000)}
 	f.Plan.Assignments[0].Has = ids.NewSuffix(newPoint(500))

@@ -30,6 +30,8 @@ type suspectTracker struct {
 	changedAt time.Time
 	// durable is the part of archive.Suspected that no proposal in epoch may remove.
 	durable ids.RangeSet
+	// uncommitted is the suspected log that durable lacked at the last update.
+	uncommitted ids.RangeSet
 }
 
 // addRecheck makes the nodes keep ranges until the uploader has read their objects from now on.
@@ -40,10 +42,11 @@ func (t *suspectTracker) addRecheck(now time.Time, ranges ids.RangeSet) {
 	}
 }
 
-// MigrateSuspects takes the suspected log from the archive's account, which may be nil, in a node state before version 5.
-func (t *suspectTracker) MigrateSuspects(now time.Time, account *wire.Account) {
+// InheritSuspects takes the suspected log that no earlier primary has committed from the archive's account, which may be nil.
+func (t *suspectTracker) InheritSuspects(now time.Time, account *wire.Account) {
 	if account != nil && (account.IsUnknown || account.Archive == t.archive.ID) {
 		t.addRecheck(now, account.Damaged)
+		t.uncommitted = account.Damaged
 	}
 }
 
@@ -59,7 +62,7 @@ func (t *suspectTracker) followConfiguration(now time.Time, configuration *topol
 	}
 	next := configuration.Archive
 	if next.ReleaseEpoch != t.archive.ReleaseEpoch {
-		t.reduceRecheck(next.SelectUnreleased(t.recheck.Get().Ranges))
+		t.reduceRecheck(t.recheck.Get().Ranges.Subtract(next.Released))
 	}
 	if !slices.Equal(next.Suspected, t.archive.Suspected) {
 		t.changedAt = now
@@ -99,9 +102,10 @@ func (t *suspectTracker) updateSuspects(now time.Time, members []Member, plan *r
 		}
 	}
 	t.ordered = replaceSuspects(t.ordered, ordered)
-	uncommitted := t.listUrgentLog(plan, extent).Subtract(t.durable)
+	urgent := t.listUrgentLog(plan, extent).Subtract(t.durable)
+	t.uncommitted = urgent.Union(selectMemberLog(plan, t.listDoubtfulLog()).Subtract(t.durable))
 	for _, suspect := range t.suspects {
-		if len(uncommitted.Intersect(ids.NewRangeSet(suspect.Range))) == 0 {
+		if len(urgent.Intersect(ids.NewRangeSet(suspect.Range))) == 0 {
 			held = append(held, suspect)
 		}
 	}

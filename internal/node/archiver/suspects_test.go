@@ -116,7 +116,7 @@ func TestProgressOfARecheckOutlastsThePrimary(t *testing.T) {
 
 func TestSuspectedLogOfAnEarlierLedgerMovesToTheConfiguration(t *testing.T) {
 	f, object := newHoldingFixture(), newRanges(100, 110)
-	f.MigrateSuspects(f.now, &wire.Account{Member: topology.ArchiveHolder, Archive: "store", Damaged: object})
+	f.InheritSuspects(f.now, &wire.Account{Member: topology.ArchiveHolder, Archive: "store", Damaged: object})
 	f.requireHeld(t, "in the first plan", object)
 	f.commitDueChange(t, 0)
 	require.Equal(t, "Suspected", f.Configuration.Archive.Suspected, object)
@@ -161,7 +161,11 @@ func TestArchiveReleaseEndsOnlyAnEarlierHold(t *testing.T) {
 	f.commitDueChange(t, time.Second)
 	f.requireHeld(t, "after an earlier release", object)
 
-	f.commitChange(t, topology.Change{Kind: topology.KindSkipArchive, Offset: 200})
+	f.commitChange(t, topology.Change{Kind: topology.KindSkipArchive, Offset: 300, Lost: f.DescribeGap(&f.Cluster, newPoint(300)).Ranges})
+	f.commitDueChange(t, time.Second)
+	f.requireHeld(t, "after a release that does not name it", object)
+
+	f.commitRelease(t, 300)
 	f.commitDueChange(t, time.Second)
 	f.requireHeld(t, "after a later release", nil)
 	f.startTerm()

@@ -86,10 +86,15 @@ func (k *Keeper) GetDirectory() *wire.Directory { return k.directory }
 // DropOrders is for a discard of the local log, to which the limits and the directory referred.
 func (k *Keeper) DropOrders() { k.limits, k.directory = wire.Limits{}, nil }
 
-// DropPositions is for an override, after which positions are used again.
+// DropPositions is for an override, after which positions are used again. The archive's suspected
+// log stays, since it has no other record, and a range of the abandoned branch only costs a check.
 func (k *Keeper) DropPositions() {
+	suspected := k.ledger.GetSuspectedLog()
 	k.DropOrders()
 	k.ledger, k.primaryAges, k.released = nil, nil, wire.Release{}
+	if len(suspected) > 0 {
+		k.ledger = &wire.Ledger{Accounts: []wire.Account{{Member: topology.ArchiveHolder, IsUnknown: true, Damaged: suspected}}}
+	}
 }
 
 // ReleaseLog releases what neither the node's windows nor another holder needs.

@@ -182,8 +182,11 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	destroyed := p.destroyed
 	for index, holder := range holders {
 		holders[index].IsShortOfSpace = p.isShortOfSpace(c, holder.Member)
-		if holder.Contact != retention.Unknown || holder.IsUnknown {
-			ledger.Accounts = append(ledger.Accounts, holder.Account)
+		if account := holder.Account; len(holder.Uncommitted) > 0 {
+			account.Damaged, account.IsUnknown = holder.Uncommitted, holder.Contact == retention.Unknown
+			ledger.Accounts = append(ledger.Accounts, account)
+		} else if holder.Contact != retention.Unknown || holder.IsUnknown {
+			ledger.Accounts = append(ledger.Accounts, account)
 		}
 		if holder.Contact == retention.Confirmed { // Damage is a loss even if it precedes the baseline.
 			destroyed = destroyed.Union(holder.Damaged)

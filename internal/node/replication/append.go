@@ -128,7 +128,7 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 		}, request.Checksum)
 		p.awaitSaved(request, nextOffset)
 		// PostgreSQL has grouped its commits already, so WAL does not wait for the local flush in progress.
-		if p.sequencer.isBatchFull() || request.LogKind == topology.LogKindPostgres {
+		if p.sequencer.isBatchFull(p.node.getPolicy().SegmentBytes) || request.LogKind == topology.LogKindPostgres {
 			p.sealBatch(now)
 		}
 	}

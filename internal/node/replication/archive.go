@@ -65,7 +65,7 @@ func (s *standby) handleArchiveReport(report *wire.ArchiveReport) {
 func (p *primary) getArchiveCoordinator() *archiver.Coordinator {
 	if p.archive == nil || p.archive.GetGeneration() != p.node.GetConfiguration().Archive.Generation {
 		p.archive = archiver.NewCoordinator(p.node.tickedAt, p.node.archive, p.node.GetConfiguration())
-		p.archive.MigrateSuspects(p.node.tickedAt, p.node.keeper.GetLedger().FindAccount(""))
+		p.archive.InheritSuspects(p.node.tickedAt, p.node.keeper.GetLedger().FindAccount(""))
 	}
 	return p.archive
 }
@@ -136,8 +136,7 @@ func (p *primary) findArchiveChange(now time.Time) (topology.Change, bool) {
 func (p *primary) addReleasedRanges(change topology.Change) topology.Change {
 	if log := p.node.log; change.Kind == topology.KindDropArchiveHold {
 		end := log.FindSegmentStart(log.FindReleaseLimit(change.Offset))
-		release, _ := p.getArchiveCoordinator().DescribeRelease(p.describeArchiveCluster(), end)
-		change.Lost = release.Ranges
+		change.Lost = p.getArchiveCoordinator().DescribeGap(p.describeArchiveCluster(), end).Ranges
 	}
 	return change
 }

@@ -33,7 +33,7 @@ func addProducers(t testing.TB, s *sequencer, count int) (longest time.Duration)
 		now := time.Now()
 		s.add(now, &record.Entry{Producer: ids.ProducerID{1, byte(number), byte(number >> 8), byte(number >> 16)}, Sequence: 1, RecordCount: 1, Payload: payload}, payload.ComputeChecksum())
 		longest = max(longest, time.Since(now))
-		if s.isBatchFull() || number == count-1 {
+		if s.isBatchFull(1<<30) || number == count-1 {
 			require.NoError(t, s.writeBatch(now, record.KindRecords))
 		}
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/history"
@@ -116,9 +117,12 @@ func (p *primary) updatePlan(now time.Time) {
 	}
 }
 
-// sendLedger sends each change to the wait set, because the next primary comes from it.
+// sendLedger sends each change to the wait set, because the next primary comes from it. An override may
+// appoint any other standby, and keeps only the archive's suspected log, so those are sent each change of that.
 func (s *standby) sendLedger() {
-	if ledger := s.node.keeper.GetLedger(); s.attached && s.isAwaited && !reflect.DeepEqual(ledger, s.sentLedger) {
+	ledger := s.node.keeper.GetLedger()
+	isSuspectChanged := !slices.Equal(ledger.GetSuspectedLog(), s.sentLedger.GetSuspectedLog())
+	if s.attached && (isSuspectChanged || s.isAwaited && !reflect.DeepEqual(ledger, s.sentLedger)) {
 		s.sentLedger = ledger
 		s.link.send(ledger)
 	}

@@ -92,7 +92,10 @@ func (s *sequencer) add(now time.Time, entry *record.Entry, checksum record.Chec
 
 func (s *sequencer) isBatchEmpty() bool { return s.openRecordCount == 0 }
 
-func (s *sequencer) isBatchFull() bool { return s.tail != nil || len(s.open) >= targetBatchBytes }
+// isBatchFull also bounds a batch by segmentBytes, since a history window keeps the whole segment in which it starts.
+func (s *sequencer) isBatchFull(segmentBytes int64) bool {
+	return s.tail != nil || int64(len(s.open)) >= min(targetBatchBytes, segmentBytes)
+}
 
 // seal appends the open batch to the log, and starts a new segment if the
 // current one has reached segmentBytes.

@@ -51,7 +51,7 @@ func TestWritersChecksumCoversALargePayloadInItsBatch(t *testing.T) {
 		for _, recordBytes := range []int{100, minTailBytes} {
 			payload := record.Payload(nil).AppendRecord(make([]byte, recordBytes))
 			s.add(time.Now(), &record.Entry{Sequence: ids.Sequence(recordBytes), RecordCount: 1, Payload: payload}, payload.ComputeChecksum())
-			require.Equal(t, "isBatchFull", s.isBatchFull(), recordBytes == minTailBytes)
+			require.Equal(t, "isBatchFull", s.isBatchFull(1<<30), recordBytes == minTailBytes)
 		}
 		if isDamaged {
 			s.tail[100] ^= 1
@@ -92,5 +92,14 @@ func TestCheckpointsTakeABoundedShareOfSmallSegments(t *testing.T) {
 	checkpointBytes := int64(len(s.log.(*wal.Log).ListSegments())-2) * s.checkpointBytes // The first is empty, and the last not yet followed by its log.
 	if checkpointBytes == 0 || checkpointBytes > int64(s.end.Position)/5 {
 		t.Errorf("checkpoints take %d of %d bytes, expected at most a fifth", checkpointBytes, s.end.Position)
+	}
+}
+
+func TestBatchIsFullAtTheSegmentSize(t *testing.T) {
+	const segmentBytes = 4 << 10
+	s, payload := startTestSequencer(t), record.Payload(nil).AppendRecord(make([]byte, segmentBytes/4))
+	for sequence := ids.Sequence(1); sequence <= 4; sequence++ {
+		s.add(time.Now(), &record.Entry{Sequence: sequence, RecordCount: 1, Payload: payload}, payload.ComputeChecksum())
+		require.Equal(t, "isBatchFull", s.isBatchFull(segmentBytes), sequence == 4)
 	}
 }

@@ -283,7 +283,20 @@ func (p planner) describeArchiveRelease() {
 	if released := topology.ListOffsetRanges(p.change.Lost); len(released) > 0 {
 		p.addRisk("what the archive lacks of %s is given up, and nothing can be restored across such a gap", topology.FormatRanges(released))
 	}
-	if view := p.status.getArchiveView(); view != nil && view.OmittedLossCount > 0 {
+	view := p.status.getArchiveView()
+	if view == nil {
+		return
+	}
+	if view.Extent == nil && len(p.change.Lost) == 0 {
+		p.addRisk("it is unknown where the archive ends, so what it lacks is reported as missing once the store answers; " +
+			"run the command again then")
+	} else if view.Extent != nil {
+		if intact := view.Extent.Ranges.Intersect(p.change.Lost); len(intact) > 0 {
+			p.addRisk("that includes %s, whose objects are not known to be bad; a loss of one before the store accepts writes is a gap too",
+				formatArchiveRanges(intact))
+		}
+	}
+	if view.OmittedLossCount > 0 {
 		p.addNote("%d more lost ranges do not fit into this change; run the command again once the store accepts writes", view.OmittedLossCount)
 	}
 }

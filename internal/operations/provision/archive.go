@@ -44,12 +44,26 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 	genesis.Epoch, genesis.LogKind, genesis.TrimOffset, genesis.ForcedTrimOffset = ids.Epoch(continuation.Term), snapshot.Branch.Kind, trimOffset, trimOffset
 	genesis.Archive.Ancestors, genesis.Archive.StartOffset = continuation.Ancestors, min(firstOffset, snapshot.Last.Start.Offset)
 	genesis.Archive.FormerAncestors = continuation.FormerAncestors
+	if genesis.Archive.Released, err = findUnclaimedLog(ctx, snapshot, genesis.Archive.StartOffset); err != nil {
+		return nil, err
+	}
 	genesis.ReusedOffset = new(snapshot.Last.End.Offset)
 	if err := inheritWindowStarts(ctx, genesis, snapshot); err != nil {
 		return nil, err
 	}
 	genesis.Baseline = topology.Baseline{} // The first primary finds out which log it has inherited.
 	return createCluster(&described, genesis, continuation.Batches, directory, rootsPEM)
+}
+
+// findUnclaimedLog returns the log before the object that has startOffset. If that object is lost, it returns none.
+func findUnclaimedLog(ctx context.Context, snapshot *archive.Snapshot, startOffset ids.Offset) (ids.RangeSet, error) {
+	for first, err := range snapshot.ListSegments(ctx, startOffset) {
+		if err != nil || first.Start.Offset > startOffset {
+			return nil, err
+		}
+		return ids.NewRangeSet(ids.Range{End: first.Start}), nil
+	}
+	return nil, nil
 }
 
 const maxInheritedAge = 100 * 365 * 24 * time.Hour

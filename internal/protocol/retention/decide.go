@@ -48,6 +48,8 @@ type Holder struct {
 	EarlyUnreadable ids.RangeSet
 	// Stalled is the archived log of which a read has stalled, and has no result yet, or whose inherited fault awaits a check.
 	Stalled ids.RangeSet
+	// Uncommitted is the suspected log that the configuration lacks, as it does without a witness majority. Only the ledger takes it.
+	Uncommitted ids.RangeSet
 	// IsLastObjectUnread is true while the archive's uploader has yet to read the object that ends at End.
 	IsLastObjectUnread bool
 	// ExpiredInheritance is the expired log of the archive's ancestors. A live one applies its own windows, so that is no loss.

@@ -66,22 +66,13 @@ func skipArchive(c *Configuration, change Change) error {
 func (c *Configuration) releaseArchive(change Change) error {
 	a := &c.Archive
 	a.StartOffset, a.ReleaseEpoch = max(a.StartOffset, change.Offset), c.Epoch+1
-	a.Released, a.Suspected = a.Released.Union(ids.NewRangeSet(change.Lost...)), a.SelectUnreleased(a.Suspected)
+	a.Released = a.Released.Union(ids.NewRangeSet(change.Lost...))
+	a.Suspected = a.Suspected.Subtract(a.Released)
 	if len(a.Released) > MaxReleasedRanges {
 		return Refuse("%d released ranges would await their records in the store, expected at most %d; repair the store first",
 			len(a.Released), MaxReleasedRanges)
 	}
 	return checkArchiveRanges(change.Lost)
-}
-
-// SelectUnreleased returns the suspected ranges whose hold a release up to StartOffset does not end.
-func (a *Archive) SelectUnreleased(suspected ids.RangeSet) (held ids.RangeSet) {
-	for _, r := range suspected {
-		if r.End.Offset > a.StartOffset {
-			held = append(held, r)
-		}
-	}
-	return held
 }
 
 func settleArchiveRelease(c *Configuration, change Change) error {

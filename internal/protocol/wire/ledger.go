@@ -16,7 +16,7 @@ type Account struct {
 	// Pending is log that it may have: in cold storage, on its way, or not verified. That counts as no copy, but is not lost.
 	Pending ids.RangeSet `json:"pending,omitempty"`
 	// Damaged is log that it has not released and cannot read. It keeps that like intact log, while a holder may repair it.
-	// For the archive, only node states before version 5 have it, in place of topology.Archive.Suspected.
+	// For the archive, it is the suspected log that topology.Archive.Suspected does not have yet.
 	Damaged ids.RangeSet `json:"damaged,omitempty"`
 	// Epoch is the one that it knew then, and EmptyEpoch is that of its Holding.
 	Epoch      ids.Epoch `json:"epoch,omitempty"`
@@ -24,6 +24,7 @@ type Account struct {
 	// TrimOffset is that of Epoch.
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// IsUnknown is true for a new member that has not reported. It has been sent no log before End.
+	// The archive's account then has only Damaged.
 	IsUnknown bool `json:"unknown,omitempty"`
 	// End starts its hold. An empty log has the position at which it is about to start.
 	End ids.Position `json:"end"`
@@ -62,6 +63,14 @@ func (l *Ledger) FindAccount(name string) *Account {
 		if index := slices.IndexFunc(l.Accounts, func(account Account) bool { return account.Name == name }); index >= 0 {
 			return &l.Accounts[index]
 		}
+	}
+	return nil
+}
+
+// GetSuspectedLog returns the Damaged of the archive's account. l may be nil.
+func (l *Ledger) GetSuspectedLog() ids.RangeSet {
+	if archive := l.FindAccount(""); archive != nil {
+		return archive.Damaged
 	}
 	return nil
 }

@@ -1,0 +1,16 @@
+# A release gave up other log than the archive lacked
+
+- **Found by:** an independent model tester, on real processes and in the simulator.
+- **Symptom:** a lost object was recorded as a gap, so `verify` exited with 0 and `check` did not report it as missing. In the last row, a node released the last intact copy of log that the plan had not named.
+- **Cause:** a release still guessed wherever the primary lacked a fact.
+
+| Case | The guess | Fix | Test |
+|---|---|---|---|
+| After an override in an outage, or during the first listing | All log of the nodes is unarchived | Name only what is known. With no known end, the hold ends and the hole is reported as missing | `sim.TestReleaseAfterAnOverrideInAnOutageGivesUpNoArchivedObject`, `archiver.TestReleaseDuringTheFirstListingNamesNoUnlistedLog` |
+| A restored cluster, before it reaches its store | The archive starts at the released offset, so all inherited log precedes it | The first configuration has the range before the inherited log. A release starts at the ancestor's end | `archive.TestReleaseBeforeARestoredClusterReachesItsStoreGivesUpNoInheritedLog` |
+| `archive_on_full = gap` | The policy accepts every known loss | It names only held log | `sim.TestArchiveOnFullAcceptsNoLossOfAnOlderObject` |
+| More than 8 held ranges | The objects between them may be given up | All 32 ranges are used before any are merged, and the plan names the intact objects | `archiver.TestReleaseMergesNoRangesThatFit` |
+| A suspected object, after a restart in an outage | A release ends every suspicion before its offset | It names the suspected log, and ends only what it names | `sim.TestReleaseNamesTheSuspectedLogWhoseHoldItEnds` |
+
+- **Cost:** after a release with no known end, the operator must run it again when the store returns, and the hole is recorded as a loss.
+- **Rejected:** never merging. More than 64 scattered held losses in a store that refuses writes could then fill the disks, with no remedy but to give up the whole archive.
