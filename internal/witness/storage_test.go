@@ -82,7 +82,10 @@ func checkFixture(t *testing.T, fixture []byte) {
 func TestDamageReadsAsAnOlderOrEmptyDisk(t *testing.T) {
 	t.Parallel()
 	for version := 1; version <= FormatVersion; version++ {
-		checkBitFlips(t, readFixtureOfVersion(t, version))
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			t.Parallel()
+			checkBitFlips(t, readFixtureOfVersion(t, version))
+		})
 	}
 }
 
