@@ -89,6 +89,7 @@ has the current figures.
 | [diagnoses-need-evidence](diagnoses-need-evidence.md) | When may `status` name a cause? |
 | [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
 | **Testing and measurement** | |
+| [ci-runner](ci-runner.md) | How does CI use all cores without starving a cluster, and what bounds its time? |
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
 | [simulator-streams](simulator-streams.md) | How does a seed keep its faults when the code changes? |
 | [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |

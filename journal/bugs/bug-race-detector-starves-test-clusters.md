@@ -1,5 +1,7 @@
 # Tests on real processes timed out on a preempted virtual machine
 
+The queue of [ci-runner](../ci-runner.md) has replaced the limit of two packages at once.
+
 **Found by.** CI, on a 32-core guest whose host took 30 to 60% of the time of busy cores.
 
 **Symptom.** Twelve tests failed by timeouts. The demo's cluster took 46 s to start under the race detector.

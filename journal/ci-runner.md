@@ -1,0 +1,57 @@
+# One queue for CI
+
+## The problem
+
+`.ci/run` took 32 minutes on 32 cores, in six serial phases. About 410 tests of packages with clusters ran twice, at most eight at a time,
+and each package ended with a tail in which one test ran alone. It must also never fail on a correct commit: a starved cluster times out, and
+a virtual machine's host [steals more time from a busy guest](bugs/bug-race-detector-starves-test-clusters.md).
+
+## The design
+
+`test/runner` builds each test binary once for each of the two builds, and runs three stages. [testing.md](../docs/testing.md#ci) describes them.
+
+| Decision | Other option | Why not |
+|---|---|---|
+| A job sees a group of eight cores, and reserves a part of it | Two cores for each job alone | A node busy-polls only from three cores on, and the tests of reserved cores need four, so both would go untested. Many tests of the client wait for a timeout, and use 0.1 s of CPU time in 5 s. |
+| The reservation is the measured mean times `headroom` | A fixed number of jobs | The means range from 0.01 to 3.8 cores. |
+| Each job is a session, and so an autogroup of the kernel's scheduler | Control groups | They need root, which `.ci/quick` must not. The gain of the sessions was not measured. |
+| The simulator ends before a cluster starts | The simulator at idle priority beside them | That would fill the headroom, but it is what failed before: the host does not know a guest's priorities. |
+| A package without clusters is one process | A process for each test | Under the race detector each exit sleeps for a second. And a test's goroutines would no longer meet those of the next. |
+| Ports stay with `portset` | A range for each job | A reservation is a bound socket, so it already holds between processes. Only `test/upgrade` has fixed addresses. Its lock was under `TMPDIR`, and moved to `/tmp`. |
+| Each listed test must report a result | The exit status | A test that calls `syscall.Exit(0)`, or a `TestMain` that returns early, exits with 0. |
+
+## Numbers
+
+One run from a cold build cache, on 32 cores of which other work used about half. The disk's free space fell by at most 16 GB, other work included.
+
+| Part | CPU seconds |
+|---|---|
+| Test builds 870, linters 690, packages 600 | 2,170 |
+| The simulator with its default flags, with and without the race detector | 580 |
+| Each scenario under 30 seeds, from a second run of a subset | 8,000 |
+| The queue, 884 jobs. The race detector's are two thirds | 13,800 |
+| Total | 24,550 |
+
+System calls and page faults take 30%. The profile of two PostgreSQL tests is flat: the pollers have 10%, the Go runtime's `sysmon` 8%,
+page faults 7%, and PostgreSQL 15%. So is the simulator's, whose largest part is the status that scenarios poll, with 16%.
+
+So the lower bound on 32 cores is 770 s, with every core always busy, and the goal of 12 minutes needs less work, not a better schedule. Contention inflates these figures by an unknown part.
+With a `headroom` of 1.5 the estimate for an idle machine is 17 minutes: 340 s for the first stage, 620 s for the queue and 60 s for the exclusive jobs. No run on an idle machine has measured it yet.
+Each 0.1 of headroom costs 40 s. The noisy run took 23 minutes with a headroom of 2, although its 30 seeds were stopped after 1,190 CPU seconds.
+
+`.ci/quick` took 208 to 241 s on four cores with a `headroom` of 1.1 to 2, and 610 to 700 CPU seconds, of which the linter took 120 to 200 after a change to a low package. With a `headroom` of 0.6 it took  s, after such a change.
+
+## Failures and wrong guesses
+
+- "The clusters use 5 of 32 cores, so six times as many fit." That mean included the tails. A test with a cluster uses 1 to 1.5 cores, and a loaded one under the race detector up to 3.8.
+- All scenarios under 30 seeds in one process grew to 31 GB, because its memory limit follows the core count. And 58 tests with subtests are not parallel themselves, so each waited
+  for its last seed. Now each test is a job, and two share a group.
+- `TestPostgresTrimAcceptsOnlyCompleteBackups` failed under a long `TMPDIR`: the tar format limits a tablespace's path to 99 bytes.
+- Under the race detector, `TestSiteOutlivesAKilledAndAPausedRelay` and `TestRollingRestartOfEveryProcessLosesNothing` timed out in that run. They had the default
+  reservation on cores that other work saturated, and saved under 50 of 300 records a second. They wait for a small lag or a status without warnings, so they are exclusive now, and passed in the second run.
+  The other 880 jobs passed, at a load average of up to 230.
+- In the second run, `TestRemovalOfDeadStandbyFreesLogAlthoughThePrimaryDies` failed under the race detector, while a flush took 206 ms. After 90 s a node that reported 632 KiB of log
+  still occupied 15 MiB. Perhaps it deletes segments more slowly than the load writes them; that is not traced. The queue reserves cores, but all jobs share one disk.
+- Sleeps gain little. Almost all in the tests on real processes are windows in which something must not happen, and shortening one would weaken its test. A job that waits reserves a quarter of a core.
+  The 10 s tests of `httpapi` and `transport` check the deadlines of real sockets. `TestStartedReadEndsIfTheArchiveHangs` hangs under `testing/synctest`, because a goroutine
+  of the archive's reader waits in a `sync.Once`, which stops the fake clock.
