@@ -39,7 +39,7 @@ So the lower bound on 32 cores is 770 s, with every core always busy, and the go
 With a `headroom` of 1.5 the estimate for an idle machine is 17 minutes: 340 s for the first stage, 620 s for the queue and 60 s for the exclusive jobs. No run on an idle machine has measured it yet.
 Each 0.1 of headroom costs 40 s. The noisy run took 23 minutes with a headroom of 2, although its 30 seeds were stopped after 1,190 CPU seconds.
 
-`.ci/quick` took 208 to 241 s on four cores with a `headroom` of 1.1 to 2, and 610 to 700 CPU seconds, of which the linter took 120 to 200 after a change to a low package. With a `headroom` of 0.6 it took  s after such a change, on a busy machine, so it misses its goal of 3 minutes.
+`.ci/quick` took 208 to 241 s on four cores with a `headroom` of 1.1 to 2, and 610 to 700 CPU seconds, of which the linter took 120 to 200 after a change to a low package. With a `headroom` of 0.6 it took about 210 s after such a change, on a busy machine, so it misses its goal of 3 minutes.
 
 ## Failures and wrong guesses
 

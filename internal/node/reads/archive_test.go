@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
@@ -28,16 +27,14 @@ func (s *hangingStore) Read(ctx context.Context, key string, offset int64, buffe
 }
 
 func TestStartedReadEndsIfTheArchiveHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := openNode(t)
-		n.saveRecord([]byte("a"))
-		n.saveRecord([]byte("b"))
-		n.moveToArchive()
-		n.store.isHanging = true
-		ctx, cancel := context.WithTimeout(t.Context(), 4*testTimeout)
-		defer cancel()
-		if err := n.Read(ctx, wire.ReadRequest{}, callbackSink(func(*wire.ReadData) {})); !errors.Is(err, &wire.Error{Code: wire.CodeUnavailable}) {
-			t.Fatalf("the read ended with %v, expected unavailable", err)
-		}
-	})
+	n := startNode(t)
+	n.saveRecord([]byte("a"))
+	n.saveRecord([]byte("b"))
+	n.moveToArchive()
+	n.store.isHanging = true
+	ctx, cancel := context.WithTimeout(t.Context(), 4*testTimeout)
+	defer cancel()
+	if err := n.Read(ctx, wire.ReadRequest{}, callbackSink(func(*wire.ReadData) {})); !errors.Is(err, &wire.Error{Code: wire.CodeUnavailable}) {
+		t.Fatalf("the read ended with %v, expected unavailable", err)
+	}
 }
