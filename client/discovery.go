@@ -24,7 +24,7 @@ func (c *Client) fetchConfiguration(ctx context.Context, source Endpoint) {
 
 // checkAbandonment asks the witnesses of view which override they follow.
 func (c *Client) checkAbandonment(ctx context.Context, view *session.View) {
-	results := make([]*topology.Configuration, len(view.Witnesses))
+	results := make([]*topology.View, len(view.Witnesses))
 	var requests sync.WaitGroup
 	for index, witness := range view.Witnesses {
 		requests.Go(func() { results[index] = c.cluster.revocations.fetchConfiguration(ctx, witness, "?linearizable=true") })

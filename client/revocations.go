@@ -108,7 +108,7 @@ func (l *revocationLoader) adoptConfiguration(source Endpoint) bool {
 }
 
 // fetchConfiguration merges the revocations and removals of the answer. It returns nil if source gives none, or is revoked.
-func (l *revocationLoader) fetchConfiguration(ctx context.Context, source Endpoint, query string) *topology.Configuration {
+func (l *revocationLoader) fetchConfiguration(ctx context.Context, source Endpoint, query string) *topology.View {
 	configuration, server, err := l.dialer.FetchConfiguration(ctx, source, query)
 	if err != nil {
 		return nil

@@ -13,7 +13,7 @@ import (
 )
 
 // startReportingWitness serves a configuration of the node "second", as modify leaves it.
-func (f *fakeCluster) startReportingWitness(name string, modify func(*topology.Configuration)) Endpoint {
+func (f *fakeCluster) startReportingWitness(name string, modify func(*topology.View)) Endpoint {
 	members := []topology.Member{{Name: "second", Site: "main", Address: f.nodes[1].endpoint.Address, SyncEligible: true}}
 	policy := topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})
 	policy.SyncStandbys = 0
@@ -40,17 +40,17 @@ func (f *fakeCluster) waitForRefusal(options Options, expectedText string) {
 }
 
 func TestClientRefusesAServerThatOnlyOneWitnessKnowsToBeGone(t *testing.T) {
-	for expectedText, modify := range map[string]func(*topology.Configuration){
-		"node first (serial": func(c *topology.Configuration) {
+	for expectedText, modify := range map[string]func(*topology.View){
+		"node first (serial": func(c *topology.View) {
 			c.Revocations = []Revocation{{Name: "first", IssuedBefore: time.Now()}}
 		},
-		"first was removed": func(c *topology.Configuration) {
+		"first was removed": func(c *topology.View) {
 			c.Tombstones = []topology.Tombstone{{Member: topology.Member{Name: "first"}, Removed: 1}}
 		},
 	} {
 		f := newFakeCluster(t)
 		options := f.newOptions(f.authority)
-		for index, modify := range []func(*topology.Configuration){func(*topology.Configuration) {}, modify} {
+		for index, modify := range []func(*topology.View){func(*topology.View) {}, modify} {
 			options.Witnesses = append(options.Witnesses, f.startReportingWitness(fmt.Sprint("witness-", index), modify))
 		}
 		f.waitForRefusal(options, expectedText)
@@ -59,8 +59,8 @@ func TestClientRefusesAServerThatOnlyOneWitnessKnowsToBeGone(t *testing.T) {
 
 func TestRevokedWitnessCannotKeepTheClientFromHearingAnother(t *testing.T) {
 	f := newFakeCluster(t)
-	revoke := func(names ...string) func(*topology.Configuration) {
-		return func(c *topology.Configuration) {
+	revoke := func(names ...string) func(*topology.View) {
+		return func(c *topology.View) {
 			for _, name := range names {
 				c.Revocations = append(c.Revocations, Revocation{Name: name, IssuedBefore: time.Now()})
 			}

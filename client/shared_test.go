@@ -49,7 +49,7 @@ func verifyRecord(ctx context.Context, c *client.Client, offset client.Offset, e
 func TestLargeAppendsBesideGetBoundsKeepTheirBytes(t *testing.T) {
 	t.Parallel()
 	topology := clustertest.NewStableTopology()
-	topology.Policy.FailureTimeout = time.Minute // A failover would close the connection.
+	topology.FailureTimeout = time.Minute // A failover would close the connection.
 	cluster := clustertest.Start(t, topology)
 	options, err := client.LoadOptions(cluster.GetContextPath())
 	cluster.Must(err)

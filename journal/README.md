@@ -12,6 +12,7 @@ has the current figures.
 | [host-and-replica](host-and-replica.md) | How does a replica run without I/O, under a host? |
 | [disk-id](disk-id.md) | How do the witnesses tell an emptied disk from an intact one? |
 | [host-store](host-store.md) | How do the logs of a host share a journal, a cache, free space and one committer? |
+| [many-logs-interfaces](many-logs-interfaces.md) | How are the cluster's record, a log's record and a node's metadata kept apart, and what remains for many logs? |
 | [commit-path](commit-path.md) | What did one polling committer, a journal and reserved cores each gain, and what is left? |
 | [write-path](write-path.md) | What did pollers, inline sends and spinning each gain? |
 | [event-loops](event-loops.md) | Which thread should read, flush and reply, and when does busy-polling pay? |

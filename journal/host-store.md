@@ -1,5 +1,7 @@
 # One store for the logs of a host
 
+[A metadata file and a record for each log](many-logs-interfaces.md) have since replaced `node.json` and the one configuration.
+
 ## Problem
 
 `Host` embedded its one replica. That replica had four goroutines, a timer, an event queue, a journal, a 96 MiB cache, its own count of free space and

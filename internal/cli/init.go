@@ -52,7 +52,7 @@ Records that were saved after the archive's end are lost, and their offsets are 
 			if err != nil {
 				return err
 			}
-			report := initReport{Cluster: cluster.Genesis.Cluster, Context: cluster.Bundles[len(cluster.Bundles)-1].Path, Bundles: cluster.Bundles, Warnings: []string{}, Archive: origin}
+			report := initReport{Cluster: cluster.Genesis.ClusterID, Context: cluster.Bundles[len(cluster.Bundles)-1].Path, Bundles: cluster.Bundles, Warnings: []string{}, Archive: origin}
 			findings := slices.Concat(admin.CheckWitnessPlacement(cluster.Genesis), admin.CheckCopyCount(cluster.Genesis))
 			if vfs.IsMemoryBacked(directory) {
 				findings = append(findings, admin.Finding{Message: directory + " is in memory, so a reboot erases the certificate " +

@@ -27,7 +27,7 @@ func newPolicyShowCommand() *cobra.Command {
 			}
 			settings, rows := map[string]string{}, [][]string{{"KEY", "VALUE"}}
 			for _, key := range topology.PolicyKeys {
-				if value := configuration.Policy.FormatValue(key); value != "" {
+				if value := configuration.FormatPolicyValue(key); value != "" {
 					settings[key], rows = value, append(rows, []string{key, value})
 				}
 			}

@@ -140,7 +140,7 @@ func replaceWitness(command *cobra.Command, client *admin.Client, flags changeFl
 	return err
 }
 
-func printReplacementPlan(command *cobra.Command, current *topology.Configuration, oldName string, added topology.Witness) {
+func printReplacementPlan(command *cobra.Command, current *topology.View, oldName string, added topology.Witness) {
 	printProgress(command, "Plan: add %s in site %s, wait until it votes, then remove %s", added.Name, added.Site, oldName)
 	final := *current
 	final.Witnesses = append(slices.DeleteFunc(slices.Clone(current.Witnesses), func(witness topology.Witness) bool {

@@ -119,6 +119,8 @@ func TestSampleTopology(t *testing.T) {
 	requireEqual(t, nil, err, nil)
 	uncommented.Policy.History, uncommented.Policy.MaxHoldBytes = sample.Policy.History, 0
 	requireEqual(t, uncommented.Policy, nil, sample.Policy)
+	requireEqual(t, sample.FailureTimeout, nil, topology.DefaultFailureTimeout)
+	requireEqual(t, uncommented.FailureTimeout, nil, sample.FailureTimeout)
 	requireEqual(t, uncommented.Nodes[0].Hosts, nil, []string{"log.example.org"})
 }
 

@@ -12,6 +12,8 @@ import (
 // history window, which `dev up` supplies and `init` refuses.
 type Topology struct {
 	Policy topology.Policy
+	// FailureTimeout is that of topology.Cluster, or 0 for the default.
+	FailureTimeout time.Duration
 	// Nodes starts with the first primary.
 	Nodes     []Node
 	Witnesses []Node
@@ -91,8 +93,9 @@ type linkEntry struct {
 func LoadTopology(path string) (*Topology, error) {
 	defaults := topology.NewPolicy(topology.HistoryWindow{})
 	file := topologyFile{Policy: policyTable{
-		SyncStandbys: defaults.SyncStandbys, SyncTimeout: duration{defaults.SyncTimeout}, FailureTimeout: duration{defaults.FailureTimeout},
-		MaxHoldBytes: largeSize{defaults.MaxHoldBytes}, MaxRecordBytes: size{defaults.MaxRecordBytes}, SegmentBytes: size{defaults.SegmentBytes},
+		SyncStandbys: defaults.SyncStandbys, SyncTimeout: duration{defaults.SyncTimeout},
+		FailureTimeout: duration{topology.DefaultFailureTimeout},
+		MaxHoldBytes:   largeSize{defaults.MaxHoldBytes}, MaxRecordBytes: size{defaults.MaxRecordBytes}, SegmentBytes: size{defaults.SegmentBytes},
 		WANCompression: defaults.WANCompression, SiteRelay: defaults.SiteRelay, AutomaticRelay: !defaults.ForbidsAutomaticRelay,
 	}}
 	if err := decodeFile(path, &file); err != nil {
@@ -106,7 +109,10 @@ func (f *topologyFile) buildTopology() (*Topology, error) {
 	if len(f.Nodes) == 0 || len(f.Witnesses) == 0 {
 		return nil, fmt.Errorf("found %d [[nodes]] and %d [[witnesses]] entries, expected at least one of each", len(f.Nodes), len(f.Witnesses))
 	}
-	built := &Topology{Policy: f.Policy.buildPolicy()}
+	built := &Topology{Policy: f.Policy.buildPolicy(), FailureTimeout: f.Policy.FailureTimeout.value}
+	if err := topology.ValidateFailureTimeout(built.FailureTimeout); err != nil {
+		return nil, err
+	}
 	for key, value := range map[string]string{
 		"archive_url": f.Policy.ArchiveURL, "archive_interval": f.Policy.ArchiveInterval, "archive_age": f.Policy.ArchiveAge, "archive_on_full": f.Policy.ArchiveOnFull,
 	} {
@@ -147,7 +153,7 @@ func (t *Topology) hasSite(site string) bool {
 
 func (p *policyTable) buildPolicy() topology.Policy {
 	policy := topology.NewPolicy(topology.HistoryWindow{Bytes: p.HistoryBytes.value, Age: p.HistoryAge.value, UntilTrim: p.HistoryUntilTrim})
-	policy.SyncStandbys, policy.SyncTimeout, policy.FailureTimeout = p.SyncStandbys, p.SyncTimeout.value, p.FailureTimeout.value
+	policy.SyncStandbys, policy.SyncTimeout = p.SyncStandbys, p.SyncTimeout.value
 	policy.MaxHoldBytes, policy.MaxRecordBytes, policy.SegmentBytes = p.MaxHoldBytes.value, p.MaxRecordBytes.value, p.SegmentBytes.value
 	policy.WANCompression, policy.SiteRelay, policy.ForbidsAutomaticRelay = p.WANCompression, p.SiteRelay, !p.AutomaticRelay
 	return policy

@@ -9,6 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/buffers"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -193,10 +194,10 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 		result.Caller.(boundsCaller).handleBounds(result.Bounds, result.Refusal)
 	}
 	for _, control := range ready.Controls {
-		// A witness would take the report or proposal of any log for one of `default`.
-		if r.linkEnd.Log == ids.DefaultLog || control.Message.Poll != nil {
-			h.mesh.Send(control.To, control.Message)
-		}
+		h.mesh.Send(control.To, control.Message)
+	}
+	if ready.Cluster != nil {
+		h.distributeCluster(ready.Cluster)
 	}
 	for _, signal := range ready.NetworkSignals {
 		h.hub.ObserveDelay(signal)
@@ -218,6 +219,15 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 	}
 	for _, transfer := range ready.Transfers {
 		h.workers.start(func() { r.runTransfer(transfer) })
+	}
+}
+
+// distributeCluster passes on the record that the replica of `default` has adopted.
+func (h *Host) distributeCluster(cluster *topology.Cluster) {
+	for log, r := range h.replicas {
+		if log != ids.DefaultLog {
+			r.post(func(time.Time) { r.core.HandleCluster(cluster) })
+		}
 	}
 }
 

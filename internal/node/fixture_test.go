@@ -79,10 +79,11 @@ func startCluster(t *testing.T, syncStandbyCount int, configure func(*config.Nod
 		return described
 	}
 	policy := topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})
-	policy.SyncStandbys, policy.SegmentBytes, policy.FailureTimeout, policy.MaxRecordBytes = syncStandbyCount, 1<<20, time.Minute, record.MaxRecordBytes
+	policy.SyncStandbys, policy.SegmentBytes, policy.MaxRecordBytes = syncStandbyCount, 1<<20, record.MaxRecordBytes
 	policy.SyncTimeout = time.Minute
 	directory := filepath.Join(t.TempDir(), "cluster")
-	cluster := must(provision.Init(&config.Topology{Policy: policy, Nodes: describe(names...), Witnesses: describe("witness-1")}, directory))(t)
+	description := &config.Topology{Policy: policy, FailureTimeout: time.Minute, Nodes: describe(names...), Witnesses: describe("witness-1")}
+	cluster := must(provision.Init(description, directory))(t)
 	admin := must(config.LoadContext(cluster.Bundles[len(names)+1].Path))(t)
 	dialer := &transport.Dialer{Credentials: must(pki.Load(admin.TLS))(t), Cluster: admin.Cluster}
 	voter := must(witness.New(must(config.LoadProcess(cluster.Bundles[len(names)].Path))(t), slog.New(slog.DiscardHandler)))(t)

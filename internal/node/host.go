@@ -43,6 +43,8 @@ type Host struct {
 	startedAt time.Time
 	// replicas has one for each log of the store, and never changes.
 	replicas map[ids.LogID]*Replica
+	// incarnations counts the replicas that this process has opened of each log.
+	incarnations map[ids.LogID]ids.Incarnation
 	// logChanges wakes the store's maintenance, which suspends a log that has not changed for idleLogTimeout.
 	logChanges     chan struct{}
 	idleLogTimeout time.Duration
@@ -88,6 +90,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		metrics:        newMetrics(),
 		boot:           ids.NewBootID(),
 		replicas:       map[ids.LogID]*Replica{},
+		incarnations:   map[ids.LogID]ids.Incarnation{},
 		logChanges:     make(chan struct{}, 1),
 		idleLogTimeout: defaultIdleLogTimeout,
 		committerDone:  make(chan struct{}),
@@ -121,7 +124,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 	}
 	h.startedAt = clock.Now()
 	for index, log := range logs {
-		h.replicas[log.GetID()] = h.newReplica(log, identities[index])
+		h.replicas[log.GetID()] = h.newReplica(log, identities[index], identities[0].ClusterRecord)
 	}
 	h.hub = h.newLinkHub()
 	return h, nil
@@ -181,7 +184,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 		h.logger.Info("node started", "address", h.process.Address, "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 	}
 	h.startTicker()
-	// Sessions and witnesses know only the log `default`.
+	// Released clients adopt any location with a higher epoch, so sessions hear only of the log `default`.
 	announced := h.GetDefaultReplica()
 	for _, run := range []func(){announced.runLocationUpdates, announced.runMemberAnnouncements, h.runMaintenance, h.runScrub, h.runPollers} {
 		h.workers.start(run)

@@ -3,8 +3,10 @@ package node
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -16,13 +18,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // restart returns a new process of n, whose store on fileSystem has the logs from 0 to logCount-1.
@@ -36,7 +41,34 @@ func (n *testNode) restart(fileSystem vfs.FS, logCount ids.LogID, idleLogTimeout
 	require.NoError(t, store.Close())
 	host := must(openHost(n.process, slog.New(slog.DiscardHandler), fileSystem))(t)
 	host.idleLogTimeout = idleLogTimeout
-	return &testNode{Host: host, Replica: host.GetDefaultReplica(), t: t, dialer: n.dialer, stop: startServing(t, host.Serve)}
+	serve := func(ctx context.Context, handler http.Handler) error {
+		var announcer sync.WaitGroup
+		defer announcer.Wait()
+		announcer.Go(host.announceOtherLogs)
+		return host.Serve(ctx, handler)
+	}
+	return &testNode{Host: host, Replica: host.GetDefaultReplica(), t: t, dialer: n.dialer, stop: startServing(t, serve)}
+}
+
+// otherEpochOffset is by how much the epoch of every other log exceeds that of `default`.
+const otherEpochOffset = 1000
+
+// announceOtherLogs stands in for the witnesses, which have only `default`. It gives every other log a record with the same roles.
+func (h *Host) announceOtherLogs() {
+	sender := wire.Peer{Endpoint: h.process.Witnesses[0], IsWitness: true}
+	for wait.Sleep(h.lifetime, 20*time.Millisecond) == nil {
+		view := h.GetDefaultReplica().GetConfiguration()
+		if view == nil {
+			continue
+		}
+		announce := &wire.Announce{Nonce: wire.Nonce{Boot: h.boot, Count: uint64(clock.Now().Sub(h.startedAt))}}
+		for log := range ids.LogID(len(h.replicas) - 1) {
+			configuration := view.Configuration
+			configuration.Log, configuration.Epoch = log+1, view.Epoch+otherEpochOffset
+			announce.Logs = append(announce.Logs, &configuration)
+		}
+		h.handleControl(sender, &wire.Control{Announce: announce})
+	}
 }
 
 // selectLog returns n with the replica of log.
@@ -115,6 +147,47 @@ func TestTwoLogsReplicateSeparately(t *testing.T) {
 	for _, n := range nodes {
 		n.requireLogs(expected)
 	}
+}
+
+// A released client names no log, and adopts any location with a higher epoch.
+func TestClientHearsOnlyOfTheDefaultLog(t *testing.T) {
+	n := startNode(t).restart(vfs.OS, 2, defaultIdleLogTimeout)
+	n.appendToEach(make([][][]byte, 2), 1)
+	client := n.connect(wire.ServiceClient)
+	requireDefaultLocation := func() {
+		var location wire.Location
+		require.NoError(t, json.Unmarshal(client.receive(wire.TypeLocation), &location))
+		require.Equal(t, "whether the location is that of `default`", location.Log == ids.DefaultLog && location.Epoch < otherEpochOffset, true)
+	}
+	client.send((&wire.Locate{}).AppendFrame(nil))
+	requireDefaultLocation()
+
+	client.send((&wire.Locate{MinTerm: otherEpochOffset}).AppendFrame(nil))
+	other := n.selectLog(1)
+	next := *other.GetConfiguration()
+	next.Epoch, next.Term = next.Epoch+1, ids.Term(next.Epoch+1)
+	n.handleControl(wire.Peer{Endpoint: n.process.Witnesses[0], IsWitness: true}, &wire.Control{Announce: wire.NewAnnounce(&next)})
+	require.WaitUntil(t, testTimeout, "the other log has a new term", func() bool { return other.GetLocation().Term == next.Term })
+	requireDefaultLocation()
+}
+
+func TestEveryReplicaLearnsTheClustersRecord(t *testing.T) {
+	n := startNode(t).restart(vfs.OS, 2, defaultIdleLogTimeout)
+	n.appendToEach(make([][][]byte, 2), 1)
+	next := must(topology.Apply(n.GetConfiguration(), topology.Change{Kind: topology.KindSetPolicy, Key: "failure_timeout", Value: "9m"}))(t)
+	n.handleControl(wire.Peer{Endpoint: n.process.Witnesses[0], IsWitness: true}, &wire.Control{Announce: wire.NewAnnounce(next)})
+	require.WaitUntil(t, testTimeout, "the other replica has the record", func() bool {
+		return next.Equal(&n.selectLog(1).GetConfiguration().Cluster)
+	})
+}
+
+func TestEachOpeningOfAReplicaHasItsOwnIncarnation(t *testing.T) {
+	n := startNode(t)
+	n.stop()
+	getProcess := func(r *Replica) topology.Process { return r.core.GetStatus(clock.Now()).Report.Process }
+	first, second := getProcess(n.Replica), getProcess(n.newReplica(n.GetLog(), n.core.GetIdentity(), nil))
+	require.Equal(t, "boot ID", second.Boot, first.Boot)
+	require.Equal(t, "whether the openings are the same", second.IsSameOpening(first), false)
 }
 
 // hasJournaledLogs reports whether every log has saved records in the journal alone.

@@ -38,7 +38,7 @@ type publishedRole struct {
 	termStartTime   time.Time
 	// inheritedEnd is the log's end at termStartTime, or zero if the log has been truncated since.
 	inheritedEnd  observedEnd
-	configuration *topology.Configuration
+	configuration *topology.View
 	// getAnnouncement encodes location once for all sessions, whose clients then parse it once too.
 	getAnnouncement func() wire.Message
 }
@@ -55,7 +55,7 @@ func (r *Replica) publish(now time.Time, hasLocationChange bool) {
 	}
 	previous := r.role.Load()
 	if isTruncated := previous != nil && r.logEnd.offset < previous.inheritedEnd.offset; hasLocationChange || isTruncated {
-		role := &publishedRole{location: r.core.GetLocation(), termStartTime: now, termStartOffset: view.Saved.Offset, configuration: r.core.GetConfiguration()}
+		role := &publishedRole{location: r.core.GetLocation(), termStartTime: now, termStartOffset: view.Saved.Offset, configuration: r.core.GetView()}
 		if previous == nil || previous.location.Term != role.location.Term {
 			role.inheritedEnd = r.logEnd
 		} else if role.termStartTime, role.termStartOffset = previous.termStartTime, previous.termStartOffset; !isTruncated {
@@ -87,4 +87,4 @@ func (p *publication) GetLocation() wire.Location {
 }
 
 // GetConfiguration returns the newest configuration that the node knows, or nil.
-func (p *publication) GetConfiguration() *topology.Configuration { return p.role.Load().configuration }
+func (p *publication) GetConfiguration() *topology.View { return p.role.Load().configuration }

@@ -9,6 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/links"
 	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -50,7 +51,7 @@ type Replica struct {
 	locationChanged wait.Broadcast
 }
 
-func (h *Host) newReplica(log *wal.Log, identity replication.Identity) *Replica {
+func (h *Host) newReplica(log *wal.Log, identity replication.Identity, cluster *topology.Cluster) *Replica {
 	process := h.process
 	r := &Replica{host: h, disk: replication.Disk{Log: log, Identities: h.identities, Archive: h.newArchiveAccess(log)}, stopYielding: func() {}}
 	r.core = replication.NewNode(replication.Options{
@@ -58,6 +59,8 @@ func (h *Host) newReplica(log *wal.Log, identity replication.Identity) *Replica 
 		Boot:               h.boot,
 		Disk:               h.identities.GetDiskID(),
 		Identity:           identity,
+		Incarnation:        h.incarnations[log.GetID()],
+		Cluster:            cluster,
 		Witnesses:          process.Witnesses,
 		Log:                log,
 		SavedPointInterval: savedPointInterval,
@@ -65,6 +68,7 @@ func (h *Host) newReplica(log *wal.Log, identity replication.Identity) *Replica 
 		DeviceID:           identifyDisk(process.DataDirectory),
 		Logger:             h.logger,
 	}, h.startedAt)
+	h.incarnations[log.GetID()]++
 	r.linkEnd = links.Replica{
 		Machine: linkMachine{r}, Log: log.GetID(),
 		Encoder: &frames.Encoder{Log: log, IsDiskShared: h.bandwidth.Disk.IsContended},

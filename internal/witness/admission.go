@@ -37,13 +37,16 @@ func (c *Core) describeDisk() *diskReport {
 	}
 	report.Term, report.Commit = c.replica.getHardState().GetTerm(), c.replica.index
 	report.LastTerm, report.LastIndex = c.replica.getLastEntryID()
-	report.Epoch, report.Witnesses = c.getConfiguration().Epoch, slices.Clone(c.getConfiguration().Witnesses)
+	report.Epoch, report.Witnesses = c.getConfiguration().Epoch, slices.Clone(c.getCluster().Witnesses)
 	report.LastEpoch, report.ForcedTerms = report.Epoch, c.getConfiguration().ListForcedTerms()
 	report.RestoreID = c.replica.RestoreID
 	for _, entry := range c.replica.listUnappliedEntries() {
-		if pending, err := decodeCommand(entry); err == nil && pending.Transition != nil {
-			report.Witnesses = mergeWitnesses(report.Witnesses, pending.Transition.Configuration.Witnesses)
-			report.LastEpoch = max(report.LastEpoch, pending.Transition.Configuration.Epoch)
+		pending, _ := decodeCommand(entry) // An invalid entry has no batch.
+		if next := pending.Batch.findTransition(ids.DefaultLog); next != nil {
+			report.LastEpoch = max(report.LastEpoch, next.Configuration.Epoch)
+			if pending.Batch.Cluster != nil {
+				report.Witnesses = mergeWitnesses(report.Witnesses, pending.Batch.Cluster.Witnesses)
+			}
 		}
 	}
 	return report
@@ -65,7 +68,7 @@ func mergeWitnesses(merged, added []topology.Witness) []topology.Witness {
 // admitWitness takes the next step towards admitting a restarted witness, which
 // repeats its query until it is admitted.
 func (c *Core) admitWitness(from wire.Endpoint, query *restartQuery) {
-	witness := c.getConfiguration().FindWitnessByName(from.Name)
+	witness := c.getCluster().FindWitnessByName(from.Name)
 	if witness == nil || getWitnessEndpoint(*witness) != from || witness.ID == c.group.id {
 		return
 	}
@@ -80,8 +83,8 @@ func (c *Core) admitWitness(from wire.Endpoint, query *restartQuery) {
 		}
 		change := c.newOwnChange(topology.KindReadmitWitness)
 		change.Witness.ID, change.Request = witness.ID, ids.RequestID("readmit-"+query.Nonce.Boot)
-		if _, isRepeat := c.replica.requests[change.Request]; !isRepeat {
-			c.proposeChange(change)
+		if _, isRepeat := c.replica.getDefaultLog().requests[change.Request]; !isRepeat {
+			c.proposeChanges(change)
 		}
 	case c.proposeCommand(command{Barrier: &query.Nonce}):
 		c.leadership.barriers[from.Name] = &barrier{nonce: query.Nonce}
@@ -91,7 +94,7 @@ func (c *Core) admitWitness(from wire.Endpoint, query *restartQuery) {
 // confirmBarrier ignores an entry of an earlier term, which does not prove that
 // a majority followed this leader.
 func (c *Core) confirmBarrier(nonce wire.Nonce, term uint64) {
-	for _, witness := range c.getConfiguration().Witnesses {
+	for _, witness := range c.getCluster().Witnesses {
 		if pending := c.leadership.barriers[witness.Name]; pending != nil && pending.nonce == nonce && term == c.group.term {
 			pending.committed = true
 			c.sendAdmission(getWitnessEndpoint(witness), pending)

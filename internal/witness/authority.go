@@ -18,13 +18,13 @@ const membershipPollTicks = 4
 type authority struct {
 	// reported is the newest configuration that another witness announced. It only
 	// identifies peers: this witness applies nothing that Raft has not delivered.
-	reported *topology.Configuration
+	reported *topology.View
 	// leaderlessTicks counts the ticks since this witness last had a leader.
 	leaderlessTicks int
 }
 
 // getNewestKnown returns the applied or the reported configuration, or nil.
-func (c *Core) getNewestKnown() *topology.Configuration {
+func (c *Core) getNewestKnown() *topology.View {
 	applied, reported := c.GetConfiguration(), c.authority.reported
 	if applied == nil || reported != nil && reported.Epoch > applied.Epoch {
 		return reported
@@ -53,7 +53,7 @@ func (c *Core) isMemberWitness(name string) bool {
 		return name == c.findNewestReport() ||
 			slices.ContainsFunc(c.getNewestReport().Witnesses, func(witness topology.Witness) bool { return witness.Name == name })
 	default:
-		return c.getConfiguration().HasProcess(name, true)
+		return c.getCluster().HasProcess(name, true)
 	}
 }
 
@@ -82,11 +82,11 @@ func (c *Core) handleWitnessControl(from wire.Peer, control *wire.Control) {
 	switch {
 	case control.Poll != nil:
 		// A removed witness learns of its removal in this way.
-		if newest := c.getNewestKnown(); newest != nil && newest.Epoch > control.Poll.Epoch {
-			c.sendAnnounce(from.Endpoint, newest, wire.Nonce{})
+		if newest := c.getNewestKnown(); newest != nil && newest.Epoch > control.Poll.Epochs[ids.DefaultLog] {
+			c.sendAnnounce(from.Endpoint, wire.Nonce{}, newest)
 		}
 	case control.Announce != nil && (isMember || c.mayIntroduceMembers(from) && c.isEndorsed(from.Name, control.Announce)):
-		c.recordReported(control.Announce.Configuration)
+		c.recordReported(control.Announce.FindDefaultView())
 	case control.Witness != nil && isMember:
 		c.handleWitnessMessage(from.Endpoint, control.Witness)
 	case control.Witness != nil && c.mayIntroduceMembers(from):
@@ -94,8 +94,8 @@ func (c *Core) handleWitnessControl(from wire.Peer, control *wire.Control) {
 	}
 }
 
-func (c *Core) recordReported(reported *topology.Configuration) {
-	if reported != nil && reported.Cluster == c.options.Cluster && reported.Epoch > c.getNewestKnownEpoch() && reported.Validate() == nil {
+func (c *Core) recordReported(reported *topology.View) {
+	if reported != nil && reported.ClusterID == c.options.Cluster && reported.Epoch > c.getNewestKnownEpoch() && reported.Validate() == nil {
 		c.authority.reported = reported
 	}
 }
@@ -103,7 +103,7 @@ func (c *Core) recordReported(reported *topology.Configuration) {
 func (c *Core) tickAuthority() {
 	if leader := c.findLeader(); leader != nil {
 		c.group.leaderSeenAt = c.now
-		if c.authority.leaderlessTicks = 0; c.getConfiguration().HasProcess(leader.endpoint.Name, true) {
+		if c.authority.leaderlessTicks = 0; c.getCluster().HasProcess(leader.endpoint.Name, true) {
 			c.authority.reported = nil // It may be of an epoch that an override gave up.
 		}
 		return
@@ -117,7 +117,7 @@ func (c *Core) tickAuthority() {
 }
 
 func (c *Core) pollMembership(to wire.Endpoint) {
-	c.options.Send(to, &wire.Control{Poll: &wire.Poll{Epoch: c.getNewestKnownEpoch()}})
+	c.options.Send(to, newPoll(c.getNewestKnownEpoch(), wire.Nonce{}))
 }
 
 // listKnownWitnesses returns every other witness that this one has heard of, each name

@@ -55,13 +55,13 @@ func TestHaltedWitnessesAdoptOnlyTheConfigurationOfAMember(t *testing.T) {
 		offered := *c.newest
 		offered.Epoch += 10
 		leader := c.hosts[c.findLeader()]
-		c.deliverControl(c.hosts["east-1"], leader, encodeJSON(&wire.Control{Poll: &wire.Poll{Epoch: offered.Epoch}}))
+		c.deliverControl(c.hosts["east-1"], leader, encodeJSON(newPoll(offered.Epoch, wire.Nonce{})))
 		c.waitUntil("the witnesses halt", time.Second, func() bool { return leader.core.GetStatus().Halted })
 
 		isAnswered := false
 		c.startRequest(leader.Name, Request{Change: topology.Change{Kind: topology.KindTrustDisks}}, func(Result, error) { isAnswered = true })
 		c.waitUntil("the override is answered", 2*submitTimeout, func() bool {
-			c.deliverControl(c.hosts[sender], leader, encodeJSON(&wire.Control{Announce: &wire.Announce{Configuration: &offered}}))
+			c.deliverControl(c.hosts[sender], leader, encodeJSON(&wire.Control{Announce: wire.NewAnnounce(&offered)}))
 			return isAnswered
 		})
 		require.Equal(t, "adoption of the configuration of "+sender, leader.core.GetConfiguration().Epoch > offered.Epoch, isMember)
@@ -86,7 +86,7 @@ func TestRestoredWitnessesReplaceTheLogOfOneThatReturns(t *testing.T) {
 	require.Equal(t, "the suggested command", c.hosts["w1"].core.GetStatus().Command, commandTrustDisks)
 
 	foreign := *c.newest
-	foreign.Cluster = "other"
+	foreign.ClusterID, foreign.Configuration.Cluster = "other", "other"
 	_, err := c.hosts["w1"].core.RestoreConfiguration(c.now, &foreign, "admin")
 	if _, isRefusal := errors.AsType[*topology.RefusalError](err); !isRefusal {
 		t.Fatalf("restoring another cluster's configuration returned %v, expected a refusal", err)

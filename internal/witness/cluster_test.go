@@ -60,15 +60,15 @@ type cluster struct {
 	hosts  map[string]*host
 	// names, witnesses and nodes keep the hosts in a fixed order.
 	names, witnesses, nodes []string
-	genesis                 *topology.Configuration
+	genesis                 *topology.View
 	bootCount               int
 	// blocked holds the [from, to] pairs whose messages are dropped.
 	blocked          map[[2]string]bool
 	faultProbability float64
 	// committed is the first configuration that anyone saw for each epoch.
-	committed map[ids.Epoch]*topology.Configuration
-	newest    *topology.Configuration
-	checked   map[*topology.Configuration]bool
+	committed map[ids.Epoch]*topology.View
+	newest    *topology.View
+	checked   map[*topology.View]bool
 	// expectsLostEpochs is true once a test has gone beyond the fault model.
 	expectsLostEpochs bool
 	messageCount      int
@@ -80,7 +80,7 @@ func newCluster(t testing.TB, seed uint64, witnessSites ...string) *cluster {
 	t.Helper()
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: testStart, hosts: map[string]*host{}, blocked: map[[2]string]bool{},
-		committed: map[ids.Epoch]*topology.Configuration{}, checked: map[*topology.Configuration]bool{},
+		committed: map[ids.Epoch]*topology.View{}, checked: map[*topology.View]bool{},
 	}
 	var members []topology.Member
 	for _, name := range []string{"main-1", "main-2", "main-3", "east-1", "west-1"} {

@@ -4,6 +4,15 @@
 // Core holds every decision, as a deterministic state machine: messages, ticks
 // and the time go in, and messages and disk writes come out. Server runs a Core
 // on sockets and a clock. docs/witnesses.md explains the protocols.
+//
+// # Logs
+//
+// One Raft group orders the cluster's record and those of all logs (state.go). One entry moves any number of logs to their
+// next epochs (batch.go), and the leader has at most one change of each log in flight (leader.go). Polls and primaries'
+// proposals are served for any log in the state (nodes.go).
+//
+// The detector, the rounds, operators' requests, the pushing of new epochs and the recovery of lost epochs concern
+// ids.DefaultLog, through getConfiguration. That is the only log that a cluster has: no change creates another.
 package witness
 
 import (
@@ -67,7 +76,7 @@ type Core struct {
 	endorsement   endorsement
 
 	// announced is the configuration that reactToConfiguration last handled.
-	announced *topology.Configuration
+	announced *topology.View
 	detector  detector
 	heldVote  *heldVoteRequest
 	// relays holds the rounds of other witnesses for which this one probes members.
@@ -96,8 +105,8 @@ func NewCore(options CoreOptions, now time.Time) (*Core, error) {
 	if c.replica, err = c.storage.loadReplica(c.logger); err != nil {
 		return nil, errors.Join(err, c.storage.close())
 	}
-	if stored := c.GetConfiguration(); stored != nil && stored.Cluster != options.Cluster {
-		err := fmt.Errorf("data directory %s belongs to cluster %s, not %s", options.Directory, stored.Cluster, options.Cluster)
+	if stored := c.GetConfiguration(); stored != nil && stored.ClusterID != options.Cluster {
+		err := fmt.Errorf("data directory %s belongs to cluster %s, not %s", options.Directory, stored.ClusterID, options.Cluster)
 		return nil, errors.Join(err, c.storage.close())
 	}
 	c.beginRestart()
@@ -162,7 +171,7 @@ func (c *Core) HandleRefused(now time.Time, endpoint wire.Endpoint, dialedAt tim
 
 // GetConfiguration returns the newest configuration that this witness knows to
 // be committed, or nil if its disk is empty.
-func (c *Core) GetConfiguration() *topology.Configuration {
+func (c *Core) GetConfiguration() *topology.View {
 	if c.replica == nil {
 		return nil
 	}
@@ -175,10 +184,13 @@ func (c *Core) GetHistory() []topology.HistoryEntry {
 	if c.replica == nil {
 		return nil
 	}
-	return slices.Clip(c.replica.History)
+	return slices.Clip(c.replica.getDefaultLog().History)
 }
 
-func (c *Core) getConfiguration() *topology.Configuration { return c.replica.Configuration }
+func (c *Core) getCluster() *topology.Cluster { return c.replica.Cluster }
+
+// getConfiguration returns the view of ids.DefaultLog.
+func (c *Core) getConfiguration() *topology.View { return c.replica.defaultView }
 
 // runEvent handles one event and then all of its consequences.
 func (c *Core) runEvent(now time.Time, handle func()) error {
@@ -224,7 +236,7 @@ func (c *Core) reactToConfiguration() {
 		c.beginRestart()
 		return
 	}
-	c.group.addPeers(current)
+	c.group.addPeers(&current.Cluster)
 	maps.DeleteFunc(c.storedEpochs, func(id ids.MemberID, _ ids.Epoch) bool { return current.FindMember(id) == nil })
 	c.retargetDetector()
 	c.answerVoteRequest()

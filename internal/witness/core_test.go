@@ -55,7 +55,7 @@ func TestOnlyThePrimaryMayPropose(t *testing.T) {
 			change := topology.Change{Kind: topology.KindDropHold, Name: "west-1", IfEpoch: before.Epoch, Proposer: before.Primary(), Actor: "forged"}
 			modify(&from, &change)
 			follower := c.hosts["w5"]
-			c.checkWitness(follower, follower.core.Step(c.now, from, &wire.Control{Propose: &change}))
+			c.checkWitness(follower, follower.core.Step(c.now, from, &wire.Control{Propose: []topology.Change{change}}))
 			c.runFor(time.Second)
 			if isCommitted := c.newest != before; isCommitted != (name == "valid") {
 				t.Fatalf("committed = %v", isCommitted)
@@ -71,7 +71,7 @@ func TestOnlyThePrimaryMayPropose(t *testing.T) {
 func TestNodeCannotSendWitnessMessages(t *testing.T) {
 	c := newHealthyCluster(t, 1)
 	before, leader := c.newest, c.hosts[c.findLeader()]
-	forward := message{Forward: &topology.Change{Kind: topology.KindRemoveStandby, Name: "west-1", IfEpoch: before.Epoch}}
+	forward := message{Forward: []topology.Change{{Kind: topology.KindRemoveStandby, Name: "west-1", IfEpoch: before.Epoch}}}
 	for _, isWitness := range []bool{false, true} {
 		c.checkWitness(leader, leader.core.Step(c.now, wire.Peer{Endpoint: c.hosts["w5"].Endpoint, IsWitness: isWitness}, &wire.Control{Witness: encodeJSON(forward)}))
 		c.runFor(time.Second)
@@ -188,7 +188,7 @@ func TestUnconfirmedProposalHasUnknownOutcome(t *testing.T) {
 	leader := c.hosts[c.findLeader()]
 	var outcome error
 	c.startRequest(leader.Name, newPolicyRequest(1), func(_ Result, err error) { outcome = err })
-	c.waitUntil("the change is proposed", time.Second, func() bool { return leader.core.leadership.changeInFlight })
+	c.waitUntil("the change is proposed", time.Second, func() bool { return leader.core.isInFlight(ids.DefaultLog) })
 	c.blockLinks([]string{leader.Name}, c.witnesses)
 	c.waitUntil("the request finishes", submitTimeout+time.Second, func() bool { return outcome != nil })
 	if !errors.Is(outcome, ErrOutcomeUnknown) || c.newest.Policy.MaxHoldBytes != 1 {
@@ -209,7 +209,7 @@ func TestChangesDoNotDelayFailover(t *testing.T) {
 		submitNext()
 	}
 	c.hosts["main-1"].frozen = true
-	c.waitUntil("a new term starts", c.newest.Policy.FailureTimeout+200*time.Millisecond, func() bool { return c.newest.Term > term })
+	c.waitUntil("a new term starts", c.newest.FailureTimeout+200*time.Millisecond, func() bool { return c.newest.Term > term })
 	if requestCount < 100 {
 		t.Errorf("only %d changes ran meanwhile", requestCount)
 	}
@@ -218,7 +218,8 @@ func TestChangesDoNotDelayFailover(t *testing.T) {
 func TestDelayedReplyOfAnEarlierProcessIsIgnored(t *testing.T) {
 	c := newHealthyCluster(t, 1)
 	witness, successor := c.hosts["w3"], c.hosts["main-2"]
-	delayed := &wire.ProbeReply{Nonce: witness.core.newNonce(), Report: topology.Report{Process: topology.Process{Boot: "earlier"}}}
+	earlier := wire.LogReport{Report: topology.Report{Process: topology.Process{Boot: "earlier"}}}
+	delayed := &wire.ProbeReply{Nonce: witness.core.newNonce(), Reports: []wire.LogReport{earlier}}
 	c.killHost("main-1")
 	c.runFor(time.Second)
 	c.checkWitness(witness, witness.core.Step(c.now, wire.Peer{Endpoint: successor.Endpoint}, &wire.Control{ProbeReply: delayed}))

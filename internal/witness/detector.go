@@ -80,7 +80,7 @@ func (c *Core) retargetDetector() {
 	if c.detector.term != current.Term || c.detector.primary != current.Primary() {
 		c.detector = detector{term: current.Term, primary: current.Primary(), since: c.now, firstCount: c.nonceCount + 1}
 	}
-	c.detector.timeout = current.Policy.FailureTimeout
+	c.detector.timeout = current.FailureTimeout
 }
 
 // GetDetectorDelay reports whether the caller should call TickDetector before the
@@ -105,7 +105,7 @@ func (c *Core) TickDetector(now time.Time) error {
 }
 
 func (c *Core) tickDetector() {
-	if c.getConfiguration().FindWitness(c.group.id) == nil {
+	if c.getCluster().FindWitness(c.group.id) == nil {
 		return
 	}
 	d := &c.detector
@@ -119,7 +119,7 @@ func (c *Core) tickDetector() {
 		d.timedCount, d.timedAt = nonce.Count, c.now
 	}
 	canCommit := d.silence < suspicionTimeout && c.findLeader() != nil && c.replica.Halt == nil
-	c.options.Send(getMemberEndpoint(c.getPrimaryMember()), &wire.Control{Probe: &wire.Probe{Nonce: nonce, CanCommit: canCommit}})
+	c.options.Send(getMemberEndpoint(c.getPrimaryMember()), newProbe(nonce, canCommit))
 	c.publishSuspicion(true)
 }
 
@@ -134,12 +134,12 @@ func (c *Core) handlePrimaryRefused(endpoint wire.Endpoint, dialedAt time.Time) 
 
 // handlePrimaryReply evaluates the process alone. A new primary that does not know
 // its appointment yet is reachable.
-func (c *Core) handlePrimaryReply(reply *wire.ProbeReply) {
-	d, report := &c.detector, reply.Report
-	if reply.Nonce.Count < d.firstCount {
+func (c *Core) handlePrimaryReply(nonce wire.Nonce, report topology.Report) {
+	d := &c.detector
+	if nonce.Count < d.firstCount {
 		return
 	}
-	if report.Process.Boot != d.primary.Boot {
+	if !report.Process.IsSameOpening(d.primary) {
 		d.replaced = true
 	} else {
 		d.hasReplied = true
@@ -148,7 +148,7 @@ func (c *Core) handlePrimaryReply(reply *wire.ProbeReply) {
 			d.isSaving = report.Saved.Offset > d.savedOffset
 			d.savedOffset = max(d.savedOffset, report.Saved.Offset)
 		}
-		if reply.Nonce.Count == d.timedCount {
+		if nonce.Count == d.timedCount {
 			d.recordRoundTrip(c.now.Sub(d.timedAt))
 		}
 	}

@@ -30,7 +30,7 @@ type appliedSummary struct {
 }
 
 func (s *state) summarizeApplied() *appliedSummary {
-	return &appliedSummary{s.index, s.term, s.WaivedTerm, s.Configuration.Epoch, s.Configuration.ListForcedTerms(), s.RestoreID}
+	return &appliedSummary{s.index, s.term, s.WaivedTerm, s.defaultView.Epoch, s.defaultView.ListForcedTerms(), s.RestoreID}
 }
 
 // divergesFrom reports whether neither of s and other can be a prefix of the other. It is false if other is nil.
@@ -41,7 +41,7 @@ func (s *state) divergesFrom(other *appliedSummary) bool {
 	if s.RestoreID != "" && other.RestoreID != "" && s.RestoreID != other.RestoreID {
 		return true
 	}
-	own, order := s.Configuration, cmp.Compare(s.index, other.Index)
+	own, order := s.defaultView, cmp.Compare(s.index, other.Index)
 	for _, fieldOrder := range []int{cmp.Compare(s.term, other.Term), cmp.Compare(s.WaivedTerm, other.WaivedTerm), cmp.Compare(own.Epoch, other.Epoch)} {
 		if fieldOrder != 0 && fieldOrder != order {
 			return true
@@ -50,7 +50,7 @@ func (s *state) divergesFrom(other *appliedSummary) bool {
 	if order < 0 {
 		return !topology.IncludesForcedTerm(other.ForcedTerms, own.ForcedTerm)
 	}
-	index, hasEpoch := slices.BinarySearchFunc(s.History, other.Epoch, func(entry topology.HistoryEntry, epoch ids.Epoch) int { return cmp.Compare(entry.Epoch, epoch) })
+	index, hasEpoch := slices.BinarySearchFunc(s.getDefaultLog().History, other.Epoch, func(entry topology.HistoryEntry, epoch ids.Epoch) int { return cmp.Compare(entry.Epoch, epoch) })
 	return !hasEpoch && index > 0 || !own.IncludesForcedTerm(slices.Max(other.ForcedTerms))
 }
 

@@ -12,7 +12,7 @@ import (
 
 // partitionMainSite leaves w1 and w2 running with epochs that the others lack, and overrides at the other sites.
 // The seed also selects the number of those epochs, and which side has the higher Raft term.
-func partitionMainSite(t *testing.T, seed uint64, hasOwnOverride bool) (c *cluster, current *topology.Configuration) {
+func partitionMainSite(t *testing.T, seed uint64, hasOwnOverride bool) (c *cluster, current *topology.View) {
 	c = newHealthyCluster(t, seed)
 	c.expectsLostEpochs = true
 	c.commitJSON("w1", `{"kind": "set_policy", "key": "sync_standbys", "value": "1"}`)

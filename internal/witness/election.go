@@ -39,7 +39,7 @@ func (c *Core) resetElectionTimer(minimumTicks int) {
 }
 
 func (c *Core) isInPrimarySite(id ids.WitnessID) bool {
-	witness := c.getConfiguration().FindWitness(id)
+	witness := c.getCluster().FindWitness(id)
 	return witness != nil && witness.Site == c.getPrimaryMember().Site
 }
 
@@ -112,7 +112,7 @@ func (c *Core) reactToLeader() {
 	timer.failureCount = 0
 	c.logger.Info("the witnesses have a leader", "leader", c.findLeader().endpoint.Name, "raft_term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
-		c.leadership = &leadership{since: c.now, barriers: map[string]*barrier{}}
+		c.leadership = &leadership{proposed: map[ids.LogID]epochPair{}, since: c.now, barriers: map[string]*barrier{}}
 		c.announceConfiguration(nil)
 	}
 	c.requestReadIndex()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -18,20 +19,25 @@ type endorsement struct {
 // prepareGroupKey returns the group's private key if change must publish its public key, or nil.
 // The group has none at its first change, and after a restore from a data node.
 func (c *Core) prepareGroupKey(change *topology.Change) ed25519.PrivateKey {
+	if change.Log != ids.DefaultLog {
+		return nil
+	}
 	key := c.replica.GroupKey
 	if len(key) != ed25519.PrivateKeySize {
 		key = ed25519.NewKeyFromSeed(c.options.KeySeed[:])
 	}
 	change.WitnessKey = ed25519.PublicKey(key[ed25519.SeedSize:])
-	if change.Kind != topology.KindAdopt && key.Equal(c.replica.GroupKey) && change.WitnessKey.Equal(c.getConfiguration().WitnessKey) {
+	if change.Kind != topology.KindAdopt && key.Equal(c.replica.GroupKey) && change.WitnessKey.Equal(c.getCluster().WitnessKey) {
 		change.WitnessKey, key = nil, nil
 	}
 	return key
 }
 
-func (c *Core) sendAnnounce(to wire.Endpoint, configuration *topology.Configuration, nonce wire.Nonce) {
+func (c *Core) sendAnnounce(to wire.Endpoint, nonce wire.Nonce, views ...*topology.View) {
 	if c.replica != nil && len(c.replica.GroupKey) == ed25519.PrivateKeySize && !bytes.Equal(c.replica.GroupKey, c.endorsement.key) {
 		c.endorsement = endorsement{c.replica.GroupKey, ed25519.Sign(c.replica.GroupKey, []byte(c.options.Self.Name))}
 	}
-	c.options.Send(to, &wire.Control{Announce: &wire.Announce{Configuration: configuration, Nonce: nonce, Endorsement: c.endorsement.signature}})
+	announce := wire.NewAnnounce(views...)
+	announce.Nonce, announce.Endorsement = nonce, c.endorsement.signature
+	c.options.Send(to, &wire.Control{Announce: announce})
 }

@@ -16,7 +16,7 @@ func TestIsolatedWitnessIgnoresAWitnessThatWasNeverAdded(t *testing.T) {
 	announced := *c.newest
 	announced.Epoch += 100
 	isolated, sender := c.hosts["w5"].core, wire.Peer{Endpoint: wire.Endpoint{Name: "spare"}, IsWitness: true}
-	require.NoError(t, isolated.Step(c.now, sender, &wire.Control{Announce: &wire.Announce{Configuration: &announced}}))
+	require.NoError(t, isolated.Step(c.now, sender, &wire.Control{Announce: wire.NewAnnounce(&announced)}))
 	require.Equal(t, "the newest epoch that w5 knows", isolated.getNewestKnownEpoch(), c.newest.Epoch)
 }
 
@@ -45,6 +45,6 @@ func TestEmptyWitnessIgnoresAWitnessThatWasNeverAdded(t *testing.T) {
 	c.restartWithEmptyDisk("w5")
 	c.runFor(2 * topology.IsolationTimeout)
 	empty, sender := c.hosts["w5"].core, wire.Peer{Endpoint: wire.Endpoint{Name: "spare"}, IsWitness: true}
-	require.NoError(t, empty.Step(c.now, sender, &wire.Control{Announce: &wire.Announce{Configuration: c.newest}}))
+	require.NoError(t, empty.Step(c.now, sender, &wire.Control{Announce: wire.NewAnnounce(c.newest)}))
 	require.Equal(t, "the newest epoch that w5 knows", empty.getNewestKnownEpoch(), 0)
 }

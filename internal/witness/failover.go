@@ -49,7 +49,7 @@ func (c *Core) advanceFailover() {
 		leading.round, leading.blocker = nil, blocker{}
 		return
 	}
-	if !c.canProposeChange() {
+	if !c.canProposeChange(ids.DefaultLog) {
 		return
 	}
 	leading.round = c.renewRound(leading.round)
@@ -85,7 +85,7 @@ func (c *Core) attemptAppointment(active *round) blocker {
 	if change.Successor = successor; successor == (topology.Process{}) {
 		return c.attemptRecovery(active, change)
 	}
-	c.proposeChange(change)
+	c.proposeChanges(change)
 	return blocker{}
 }
 
@@ -101,7 +101,7 @@ func (c *Core) chooseSuccessor(active *round) (successor topology.Process, isDec
 		case process.Boot == "":
 		case !hasReported && !active.refused[name] && !c.hasElapsed(active.since, successorTimeout):
 			return topology.Process{}, false
-		case report.Process == process && report.CanLead() && report.End.Offset >= c.replica.RecordedSaved:
+		case report.Process == process && report.CanLead() && report.End.Offset >= c.replica.getDefaultLog().RecordedSaved:
 			if current.FindMember(process.Member).SyncEligible {
 				return process, true
 			}
@@ -127,7 +127,7 @@ func (c *Core) attemptRecovery(active *round, change topology.Change) blocker {
 		return found
 	}
 	if c.hasAllReports(active) || c.hasElapsed(active.widenedAt, lateReplyTimeout) {
-		c.proposeChange(change)
+		c.proposeChanges(change)
 	}
 	return blocker{}
 }

@@ -56,9 +56,9 @@ func (c *Core) joinGroup(source *image) error {
 	if err != nil {
 		return err
 	}
-	self := restored.Configuration.FindWitnessByName(c.options.Self.Name)
-	if self == nil || restored.Configuration.Cluster != c.options.Cluster {
-		return fmt.Errorf("epoch %d of cluster %s does not include this witness", restored.Configuration.Epoch, restored.Configuration.Cluster)
+	self := restored.Cluster.FindWitnessByName(c.options.Self.Name)
+	if self == nil || restored.Cluster.ClusterID != c.options.Cluster {
+		return fmt.Errorf("epoch %d of cluster %s does not include this witness", restored.defaultView.Epoch, restored.Cluster.ClusterID)
 	}
 	if c.recordFailure(c.storage.replaceImage(source)); c.fatalError != nil {
 		return c.fatalError
@@ -82,15 +82,15 @@ func (c *Core) joinGroup(source *image) error {
 	}
 	c.replica, c.restart = restored, nil
 	c.group = &group{node: node, id: self.ID, session: c.newNonce(), peers: map[ids.WitnessID]*peer{}, snapshotIndex: restored.index, leaderSeenAt: c.now}
-	c.group.addPeers(restored.Configuration)
+	c.group.addPeers(restored.Cluster)
 	c.retargetDetector()
 	c.resetElectionTimer(0)
-	c.logger.Info("joined the witness group", "id", self.ID, "epoch", restored.Configuration.Epoch)
+	c.logger.Info("joined the witness group", "id", self.ID, "epoch", restored.defaultView.Epoch)
 	return nil
 }
 
-func (g *group) addPeers(configuration *topology.Configuration) {
-	for _, witness := range configuration.Witnesses {
+func (g *group) addPeers(cluster *topology.Cluster) {
+	for _, witness := range cluster.Witnesses {
 		if g.peers[witness.ID] == nil {
 			g.peers[witness.ID] = &peer{}
 		}
@@ -167,7 +167,7 @@ func (c *Core) handleReady() error {
 // expireSnapshots ends Raft's wait for each snapshot that has not been acknowledged. If it
 // was lost, the follower rejects the next append and gets another.
 func (c *Core) expireSnapshots() {
-	for _, witness := range c.getConfiguration().Witnesses {
+	for _, witness := range c.getCluster().Witnesses {
 		if recipient := c.group.peers[witness.ID]; !recipient.snapshotSentAt.IsZero() && c.hasElapsed(recipient.snapshotSentAt, imageInterval) {
 			recipient.snapshotSentAt = time.Time{}
 			c.group.node.ReportSnapshot(uint64(witness.ID), raft.SnapshotFinish)
@@ -218,7 +218,7 @@ func (c *Core) persistReady(ready raft.Ready) error {
 	// for a removed witness when it restarts.
 	changesMembers := func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
 	// Only an applied epoch shows that a restored log is newer than that of an earlier restore.
-	mayEndFirstEpoch := len(c.replica.History) == 1 && len(ready.CommittedEntries) > 0
+	mayEndFirstEpoch := len(c.replica.getDefaultLog().History) == 1 && len(ready.CommittedEntries) > 0
 	if ready.MustSync || mayEndFirstEpoch || slices.ContainsFunc(ready.CommittedEntries, changesMembers) {
 		return c.storage.flush()
 	}
@@ -240,12 +240,13 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	if current := c.getConfiguration(); current != previous {
-		c.applyRaftChanges(diffWitnesses(previous, current)...) // Those of pendingVoters have no second effect.
+	if next := applied.Batch.findTransition(ids.DefaultLog); next != nil {
+		current := c.getConfiguration()
+		c.applyRaftChanges(diffWitnesses(&previous.Cluster, &current.Cluster)...) // Those of pendingVoters have no second effect.
 		c.group.pendingVoters = nil
-		c.group.addPeers(current)
-		c.logger.Info("committed a configuration", "epoch", current.Epoch, "term", current.Term, "change", applied.Transition.Entry.Summary)
-		c.markSubmissionsCommitted(previous, applied.Transition.Entry)
+		c.group.addPeers(&current.Cluster)
+		c.logger.Info("committed a configuration", "epoch", current.Epoch, "term", current.Term, "change", next.Entry.Summary)
+		c.markSubmissionsCommitted(previous, next.Entry)
 	}
 	if applied.Barrier != nil && c.isLeader() {
 		c.confirmBarrier(*applied.Barrier, entry.GetTerm())
@@ -264,9 +265,9 @@ func newRaftChange(kind raftpb.ConfChangeType, id ids.WitnessID) *raftpb.ConfCha
 	return &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))}
 }
 
-// diffWitnesses returns the Raft membership changes between two configurations.
+// diffWitnesses returns the Raft membership changes between two records.
 // topology.Apply changes at most one voter.
-func diffWitnesses(previous, current *topology.Configuration) []*raftpb.ConfChangeSingle {
+func diffWitnesses(previous, current *topology.Cluster) []*raftpb.ConfChangeSingle {
 	var changes []*raftpb.ConfChangeSingle
 	add := func(kind raftpb.ConfChangeType, id ids.WitnessID) {
 		changes = append(changes, newRaftChange(kind, id))
@@ -290,7 +291,7 @@ func diffWitnesses(previous, current *topology.Configuration) []*raftpb.ConfChan
 // history, so the cost for each entry stays constant.
 func (c *Core) compactLog() error {
 	index := c.replica.index
-	if index-c.group.snapshotIndex < uint64(max(minSnapshotEntries, len(c.replica.History)/4)) {
+	if index-c.group.snapshotIndex < uint64(max(minSnapshotEntries, len(c.replica.getDefaultLog().History)/4)) {
 		return nil
 	}
 	whole := c.replica.exportImage()

@@ -40,7 +40,9 @@ func (c *Core) proposeHalt(cause halt) {
 func (c *Core) announceHalt(to wire.Endpoint) {
 	c.startRead(func(err error) {
 		if err == nil && c.replica.Halt != nil {
-			c.options.Send(to, &wire.Control{Announce: &wire.Announce{Configuration: c.getConfiguration(), IsHalted: true}})
+			announce := wire.NewAnnounce(c.getConfiguration())
+			announce.IsHalted = true
+			c.options.Send(to, &wire.Control{Announce: announce})
 		}
 	})
 }
@@ -53,8 +55,8 @@ func (c *Core) describeHalt(cause halt) string {
 		cause.Node, cause.Epoch, c.getConfiguration().Epoch)
 }
 
-func (c *Core) recordNodeConfiguration(received *topology.Configuration) {
-	if !c.replica.lacksEpoch(halt{Epoch: received.Epoch, LacksAdoption: !received.IsAdoption}) {
+func (c *Core) recordNodeConfiguration(received *topology.View) {
+	if received == nil || !c.replica.lacksEpoch(halt{Epoch: received.Epoch, LacksAdoption: !received.IsAdoption}) {
 		return
 	}
 	for _, active := range c.listRounds() {
@@ -99,7 +101,7 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 
 // mayUndoOverride reports whether offered may lack the override of current. If that predates the list of
 // forced terms, only the primary of current can show that offered follows it, by having left it.
-func mayUndoOverride(current, offered *topology.Configuration, evidence *topology.Evidence) bool {
+func mayUndoOverride(current, offered *topology.View, evidence *topology.Evidence) bool {
 	hasPrimaryLeft := slices.ContainsFunc(evidence.Reports, func(report topology.Report) bool {
 		return report.Process.Member == current.Primary().Member && report.ForcedTerm > current.ForcedTerm
 	})
@@ -107,7 +109,7 @@ func mayUndoOverride(current, offered *topology.Configuration, evidence *topolog
 }
 
 // findOtherOverride returns a data node's forced term that adopted does not include, or 0.
-func findOtherOverride(adopted *topology.Configuration, evidence *topology.Evidence) ids.Term {
+func findOtherOverride(adopted *topology.View, evidence *topology.Evidence) ids.Term {
 	if offered := evidence.Configuration; offered != nil && !adopted.IncludesForcedTerm(offered.ForcedTerm) {
 		return offered.ForcedTerm
 	}

@@ -25,9 +25,9 @@ const (
 // leadership is what the leader keeps for one Raft term.
 type leadership struct {
 	since time.Time
-	// changeInFlight is true from a proposal until its epoch ends. Every other
-	// change that was computed against that epoch is bound to fail.
-	changeInFlight bool
+	// proposed holds the epochs against which each log's latest change was proposed. That is in flight until
+	// either of them ends, and any other change that was computed against both is bound to fail.
+	proposed map[ids.LogID]epochPair
 	// haltInFlight is true from the proposal of a halt until the halt ends.
 	haltInFlight bool
 	barriers     map[string]*barrier
@@ -45,54 +45,106 @@ type leadership struct {
 	blocker blocker
 }
 
+type epochPair struct {
+	cluster ids.ClusterEpoch
+	log     ids.Epoch
+}
+
+func (c *Core) getEpochPair(log ids.LogID) epochPair {
+	return epochPair{c.getCluster().ClusterEpoch, c.replica.Logs[log].Configuration.Epoch}
+}
+
+func (c *Core) isInFlight(log ids.LogID) bool {
+	return c.leadership.proposed[log] == c.getEpochPair(log)
+}
+
 func (l *leadership) beginEpoch() {
-	l.changeInFlight, l.haltInFlight = false, false
+	l.haltInFlight = false
 	l.round, l.blocker = nil, blocker{}
 }
 
-// canProposeChange reports whether the applied configuration is the last one in the log.
-func (c *Core) canProposeChange() bool {
-	return c.isLeader() && c.replica.term == c.group.term && !c.leadership.changeInFlight && !c.checkingEpoch &&
+// canProposeChange reports whether the applied record of log is its last one in the Raft log.
+func (c *Core) canProposeChange(log ids.LogID) bool {
+	return c.isLeader() && c.replica.term == c.group.term && !c.isInFlight(log) && !c.checkingEpoch &&
 		!c.isAwaitingEpochSurvey() && !c.replica.NeedsRestoreID
 }
 
-// proposeChange proposes a change if that is possible now. Every caller tries
-// again until the epoch ends.
-func (c *Core) proposeChange(change topology.Change) {
-	current := c.getConfiguration()
-	if !c.canProposeChange() || change.IfEpoch != current.Epoch || c.mustYieldToRound(change) {
+// proposeChanges proposes, in one entry, the changes for which that is possible now. Every caller tries
+// again until the log's epoch ends, so a batch that a new cluster epoch has voided is decided again.
+func (c *Core) proposeChanges(changes ...topology.Change) {
+	if !c.isLeader() {
 		return
 	}
-	if change.Kind == topology.KindTrim && c.now.Before(c.leadership.trimsDeferredUntil) {
+	proposal, cluster := &batch{IfClusterEpoch: c.getCluster().ClusterEpoch}, c.getCluster()
+	for _, change := range changes {
+		current := c.replica.findView(change.Log)
+		if current == nil || change.IfEpoch != current.Epoch || !c.isChangeDue(change) {
+			continue
+		}
+		next, decided := c.decideTransition(current, change)
+		if next == nil {
+			continue
+		}
+		proposal.Transitions = append(proposal.Transitions, decided)
+		c.leadership.proposed[change.Log] = c.getEpochPair(change.Log)
+		if next.ClusterEpoch != current.ClusterEpoch {
+			proposal.Cluster, cluster = &next.Cluster, &next.Cluster
+		}
+	}
+	if len(proposal.Transitions) == 0 {
 		return
 	}
-	if isHalted := c.replica.Halt != nil || c.leadership.haltInFlight; isHalted != (change.Kind == topology.KindAdopt) {
-		return
+	if c.proposeBatch(proposal, diffWitnesses(c.getCluster(), cluster)) != nil {
+		for _, refused := range proposal.Transitions {
+			delete(c.leadership.proposed, refused.Configuration.Log)
+		}
 	}
+	if proposal.findTransition(ids.DefaultLog) != nil {
+		c.leadership.trimsDeferredUntil = time.Time{}
+	}
+}
+
+// isChangeDue reports whether nothing makes change wait.
+func (c *Core) isChangeDue(change topology.Change) bool {
+	isHalted := c.replica.Halt != nil || c.leadership.haltInFlight
+	switch {
+	case !c.canProposeChange(change.Log) || isHalted != (change.Kind == topology.KindAdopt):
+		return false
+	case change.Log != ids.DefaultLog: // The survey, which lets a change skip the lost epochs, covers no other log.
+		return !c.replica.MayLackEpochs
+	case change.Kind == topology.KindTrim && c.now.Before(c.leadership.trimsDeferredUntil):
+		return false
+	default:
+		return !c.mustYieldToRound(change) && !c.mustAwaitPrimary(change.Kind)
+	}
+}
+
+// decideTransition returns the records that follow current, or nil if this leader must not propose change.
+func (c *Core) decideTransition(current *topology.View, change topology.Change) (*topology.View, transition) {
 	if c.canSkipEpochs(change.Kind) {
 		change.Unreported = c.listUnreportedMembers()
-	} else if c.mustAwaitPrimary(change.Kind) {
-		return
 	}
 	groupKey := c.prepareGroupKey(&change)
-	next, err := c.applyChange(change)
+	next, err := applyChange(current, change)
 	if err != nil {
-		c.logger.Debug("refused a change", "kind", change.Kind, "actor", change.Actor, "reason", err)
-		return
+		c.logger.Debug("refused a change", "log", change.Log, "kind", change.Kind, "actor", change.Actor, "reason", err)
+		return nil, transition{}
 	}
 	if next.FindWitness(c.group.id) == nil {
 		// A leader that removed itself might be the only one to know that the
 		// removal is committed.
 		c.transferLeadership(func(ids.WitnessID, *peer) bool { return true })
-		return
+		return nil, transition{}
 	}
-	data := encodeJSON(command{Transition: &transition{Configuration: next, Entry: topology.NewHistoryEntry(current, next, change), GroupKey: groupKey}})
-	if members := diffWitnesses(current, next); len(members) > 0 {
-		err = c.group.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: members, Context: data})
-	} else {
-		err = c.group.node.Propose(data)
+	return next, transition{Configuration: &next.Configuration, Entry: topology.NewHistoryEntry(current, next, change), GroupKey: groupKey}
+}
+
+func (c *Core) proposeBatch(proposal *batch, members []*raftpb.ConfChangeSingle) error {
+	data := encodeJSON(command{Batch: proposal})
+	if len(members) > 0 {
+		return c.group.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: members, Context: data})
 	}
-	c.leadership.changeInFlight, c.leadership.trimsDeferredUntil = err == nil, time.Time{}
+	return c.group.node.Propose(data)
 }
 
 func (c *Core) deferTrims(duration time.Duration) {
@@ -128,9 +180,9 @@ func (c *Core) tickLeadership() {
 // recordSavedOffset writes nothing while the saved offset stands still.
 func (c *Core) recordSavedOffset() {
 	offset := c.detector.savedOffset
-	if offset > c.replica.RecordedSaved && c.hasElapsed(c.leadership.recordedAt, savedOffsetInterval) {
+	if offset > c.replica.getDefaultLog().RecordedSaved && c.hasElapsed(c.leadership.recordedAt, savedOffsetInterval) {
 		c.leadership.recordedAt = c.now
-		c.proposeCommand(command{Saved: &savedOffset{Term: c.detector.term, Offset: offset}})
+		c.proposeCommand(command{SavedOffsets: []savedOffset{{Log: ids.DefaultLog, Term: c.detector.term, Offset: offset}}})
 	}
 }
 
@@ -158,7 +210,7 @@ func (c *Core) promoteLearner() {
 	}
 	change := c.newOwnChange(topology.KindPromoteWitness)
 	change.Witness.ID = learners[0]
-	c.proposeChange(change)
+	c.proposeChanges(change)
 }
 
 // moveLeadershipToPrimary keeps the leader near the primary, whose proposals
@@ -166,7 +218,7 @@ func (c *Core) promoteLearner() {
 func (c *Core) moveLeadershipToPrimary() {
 	ownRoundTrip := c.getPrimaryRoundTrip()
 	isSettled := c.hasElapsed(c.leadership.since, settleTime) && c.hasElapsed(c.detector.since, settleTime) && c.hasElapsed(c.transferredAt, transferInterval)
-	if !isSettled || ownRoundTrip == 0 || c.isInPrimarySite(c.group.id) || !c.canProposeChange() || c.leadership.round != nil {
+	if !isSettled || ownRoundTrip == 0 || c.isInPrimarySite(c.group.id) || !c.canProposeChange(ids.DefaultLog) || c.leadership.round != nil {
 		return
 	}
 	c.transferLeadership(func(id ids.WitnessID, candidate *peer) bool {

@@ -20,7 +20,7 @@ func TestConcurrentReadsShareTheirMessages(t *testing.T) {
 	for _, name := range c.witnesses {
 		before, doneCount := c.messageCount, 0
 		for range readCount {
-			require.NoError(t, c.hosts[name].core.ReadConfiguration(c.now, func(_ *topology.Configuration, err error) {
+			require.NoError(t, c.hosts[name].core.ReadConfiguration(c.now, func(_ *topology.View, err error) {
 				require.NoError(t, err)
 				doneCount++
 			}))

@@ -50,8 +50,8 @@ func (c *Core) getDueWaivedTerm() uint64 {
 
 // hasLegacyOverride reports whether the last override or restore may be that of a release which neither surveyed the members nor skipped epochs.
 func (s *state) hasLegacyOverride() bool {
-	isLegacyRestore := s.History[0].Change.Kind == topology.KindAdopt && s.RestoreID == "" && !s.NeedsRestoreID
-	return len(s.Configuration.EarlierForcedTerms) == 0 && (s.Configuration.ForcedTerm != 0 || isLegacyRestore)
+	isLegacyRestore := s.getDefaultLog().History[0].Change.Kind == topology.KindAdopt && s.RestoreID == "" && !s.NeedsRestoreID
+	return len(s.defaultView.EarlierForcedTerms) == 0 && (s.defaultView.ForcedTerm != 0 || isLegacyRestore)
 }
 
 func (c *Core) recordNodeEpoch(name string, report topology.Report) {
@@ -113,7 +113,7 @@ func (c *Core) repeatLostRemoval() {
 		if 2*len(remaining) >= current.CountVoters() {
 			change := c.newOwnChange(topology.KindRemoveWitness)
 			change.Name, change.Reason = witness.Name, "it was removed in an epoch that the witnesses lost"
-			c.proposeChange(change)
+			c.proposeChanges(change)
 		}
 	}
 }

@@ -207,7 +207,7 @@ func TestFirstAppointmentAfterAnUpgradeOutranksWhatAnEarlierOverrideLost(t *test
 			core := c.hosts[name].core
 			overridden := *core.getConfiguration() // As 12a52cf left it: no epoch is skipped, and no forced term listed.
 			overridden.ForcedTerm, overridden.Policy.Archive.URL = overridden.Term, archiveURL
-			core.replica.Configuration = &overridden
+			core.replica.getDefaultLog().Configuration = &overridden.Configuration
 			require.NoError(t, core.storage.replaceImage(core.replica.exportImage()))
 		})
 		applyToNames(c.names, c.killHost)

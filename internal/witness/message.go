@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -23,10 +24,10 @@ type message struct {
 	VoteRequest *voteRequest `json:"vote_request,omitempty"`
 	VoteReply   *voteReply   `json:"vote_reply,omitempty"`
 
-	// Forward asks the leader to commit a change whose IfEpoch is set. The
-	// sender repeats it until that epoch ends, so it needs no reply.
-	Forward *topology.Change `json:"forward,omitempty"`
-	Halt    *halt            `json:"halt,omitempty"`
+	// Forward asks the leader to commit changes whose IfEpoch is set. The
+	// sender repeats each until that epoch of its log ends, so it needs no reply.
+	Forward []topology.Change `json:"forward,omitempty"`
+	Halt    *halt             `json:"halt,omitempty"`
 	// DeferTrims asks the leader to commit no trim for this long, or until it has committed another change.
 	DeferTrims *time.Duration `json:"defer_trims_ns,omitempty"`
 	// Diverged is the session of a witness whose Raft message the sender dropped; see divergence.go.
@@ -143,7 +144,7 @@ func (c *Core) dispatchMessage(from wire.Endpoint, content message) {
 		c.handleRaftMessage(from, content.Raft)
 	case content.Diverged != nil && *content.Diverged == c.group.session:
 		c.handleDivergence(from)
-	case c.getConfiguration().FindWitnessByName(from.Name) == nil:
+	case c.getCluster().FindWitnessByName(from.Name) == nil:
 	case content.Suspicion != nil:
 		c.handleSuspicion(*content.Suspicion)
 	case content.VoteRequest != nil:
@@ -151,13 +152,31 @@ func (c *Core) dispatchMessage(from wire.Endpoint, content message) {
 	case content.VoteReply != nil:
 		c.handleVoteReply(from, content.VoteReply)
 	case content.Forward != nil:
-		if latest := c.replica.History[len(c.replica.History)-1].Change; content.Forward.Kind != topology.KindTrim && latest.Kind == topology.KindTrim {
-			c.deferTrims(roundTimeout) // If that trim ended its epoch, the sender's next attempt succeeds.
-		}
-		c.proposeChange(*content.Forward)
+		c.handleForward(content.Forward)
 	case content.DeferTrims != nil:
 		c.deferTrims(*content.DeferTrims)
 	case content.Halt != nil:
 		c.proposeHalt(*content.Halt)
 	}
+}
+
+func (c *Core) handleForward(changes []topology.Change) {
+	history := c.replica.getDefaultLog().History
+	competesWithTrims := func(change topology.Change) bool {
+		return change.Log == ids.DefaultLog && change.Kind != topology.KindTrim
+	}
+	if history[len(history)-1].Change.Kind == topology.KindTrim && slices.ContainsFunc(changes, competesWithTrims) {
+		c.deferTrims(roundTimeout) // If that trim ended its epoch, the sender's next attempt succeeds.
+	}
+	c.proposeChanges(changes...)
+}
+
+// newProbe asks for the report on ids.DefaultLog, whose primary is the one that the detector and the rounds judge.
+func newProbe(nonce wire.Nonce, canCommit bool) *wire.Control {
+	return &wire.Control{Probe: &wire.Probe{Nonce: nonce, Logs: []ids.LogID{ids.DefaultLog}, CanCommit: canCommit}}
+}
+
+// newPoll asks for the records of the cluster and of ids.DefaultLog.
+func newPoll(knownEpoch ids.Epoch, nonce wire.Nonce) *wire.Control {
+	return &wire.Control{Poll: &wire.Poll{Epochs: wire.Epochs{ids.DefaultLog: knownEpoch}, Nonce: nonce}}
 }

@@ -22,14 +22,14 @@ import (
 const uninformedNodesReason = "the voting witnesses change only once most data nodes, one of the commit set among them, have stored the current ones"
 
 // isReadQuorum is true for half of the members, or the whole commit set.
-func isReadQuorum(configuration *topology.Configuration, includes func(*topology.Member) bool) bool {
+func isReadQuorum(configuration *topology.View, includes func(*topology.Member) bool) bool {
 	members := configuration.ListMembersInOrder()
 	commitSet := members[:len(configuration.CommitSet)]
 	return 2*countMembers(members, includes) >= len(members) || countMembers(commitSet, includes) == len(commitSet)
 }
 
 // isWriteQuorum is true for a set that intersects every read quorum.
-func isWriteQuorum(configuration *topology.Configuration, includes func(*topology.Member) bool) bool {
+func isWriteQuorum(configuration *topology.View, includes func(*topology.Member) bool) bool {
 	return !isReadQuorum(configuration, func(member *topology.Member) bool { return !includes(member) })
 }
 
@@ -43,7 +43,7 @@ func countMembers(members []*topology.Member, includes func(*topology.Member) bo
 }
 
 // listExcludedNames returns the names of the members that are not in a set.
-func listExcludedNames(configuration *topology.Configuration, includes func(*topology.Member) bool) (names []string) {
+func listExcludedNames(configuration *topology.View, includes func(*topology.Member) bool) (names []string) {
 	for _, member := range configuration.ListMembersInOrder() {
 		if !includes(member) {
 			names = append(names, member.Name)
@@ -70,7 +70,7 @@ func (c *Core) pollNodes() {
 	}
 	for _, member := range newest.ListMembersInOrder() {
 		if !c.restart.hasAnswered(member) {
-			c.options.Send(getMemberEndpoint(member), &wire.Control{Poll: &wire.Poll{Epoch: newest.Epoch, Nonce: c.restart.nonce}})
+			c.options.Send(getMemberEndpoint(member), newPoll(newest.Epoch, c.restart.nonce))
 		}
 	}
 }
@@ -79,10 +79,11 @@ func (c *Core) handleNodeAnswer(name string, answer *wire.Announce) {
 	if newest := c.getNewestKnown(); answer.Nonce != c.restart.nonce || newest == nil || !newest.HasProcess(name, false) {
 		return
 	}
-	if offered := answer.Configuration; offered != nil && offered.Epoch > c.restart.highest.Epoch {
+	offered := answer.FindDefaultView()
+	if offered != nil && offered.Epoch > c.restart.highest.Epoch {
 		c.restart.highest = halt{Node: name, Epoch: offered.Epoch}
 	}
-	if c.recordReported(answer.Configuration); !c.restart.answered[name] {
+	if c.recordReported(offered); !c.restart.answered[name] {
 		c.restart.answered[name], c.restart.answeredAt = true, c.now
 	}
 	c.resolveWithoutLeader()
@@ -103,12 +104,12 @@ func (c *Core) awaitsLateNodes() bool {
 
 // findLastPromotion returns an epoch from which no configuration has further voters, or 0 for the first voters.
 func (s *state) findLastPromotion() ids.Epoch {
-	for _, entry := range slices.Backward(s.History) {
+	for _, entry := range slices.Backward(s.getDefaultLog().History) {
 		if kind := entry.Change.Kind; kind == topology.KindPromoteWitness || kind == topology.KindAdopt {
 			return entry.Epoch
 		}
 	}
-	return s.History[0].Epoch - 1
+	return s.getDefaultLog().History[0].Epoch - 1
 }
 
 // listUninformedNodes returns nil if the voters may change.
@@ -124,6 +125,6 @@ func (c *Core) listUninformedNodes() []string {
 // probeNodes makes the named members report their stored epochs.
 func (c *Core) probeNodes(names []string) {
 	for _, name := range names {
-		c.options.Send(getMemberEndpoint(c.getConfiguration().FindMemberByName(name)), &wire.Control{Probe: &wire.Probe{Nonce: c.newNonce()}})
+		c.options.Send(getMemberEndpoint(c.getConfiguration().FindMemberByName(name)), newProbe(c.newNonce(), false))
 	}
 }

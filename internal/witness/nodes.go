@@ -1,6 +1,9 @@
 package witness
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -10,94 +13,120 @@ func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
 	switch {
 	case control.Poll != nil:
 		c.handlePoll(from.Endpoint, *control.Poll)
-	case c.getConfiguration().FindMemberByName(from.Name) == nil:
-		if control.Propose != nil {
-			c.announceIfNewer(from.Endpoint, control.Propose.IfEpoch)
-		}
 	case control.Propose != nil:
-		c.handleProposal(from, *control.Propose)
-	case control.ProbeReply != nil && control.ProbeReply.Nonce.Boot == c.options.Boot:
-		c.handleProbeReply(from.Endpoint, control.ProbeReply)
+		c.handleProposals(from, control.Propose)
+	case c.getCluster().FindNode(from.Name) == nil:
 	case control.ProbeReply != nil:
-		c.relayReport(from.Name, control.ProbeReply)
-	case control.Announce != nil && control.Announce.Configuration != nil:
-		c.recordNodeConfiguration(control.Announce.Configuration)
+		switch reported, nonce := control.ProbeReply.FindReport(ids.DefaultLog), control.ProbeReply.Nonce; {
+		case reported == nil:
+		case nonce.Boot == c.options.Boot:
+			c.handleProbeReply(from.Endpoint, nonce, reported)
+		default:
+			c.relayReport(from.Name, nonce, reported.Report)
+		}
+	case control.Announce != nil:
+		c.recordNodeConfiguration(control.Announce.FindDefaultView())
 	}
 }
 
 // handlePoll also answers nodes that are not members, so they learn that.
 func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
-	c.checkNodeEpoch(halt{Node: from.Name, Epoch: poll.Epoch})
+	isLinearizable := poll.Nonce != (wire.Nonce{})
+	epoch, hasDefaultLog := poll.Epochs[ids.DefaultLog]
+	c.checkNodeEpoch(halt{Node: from.Name, Epoch: epoch})
 	// A removed witness completes no read, but can name its successors.
-	if poll.Nonce == (wire.Nonce{}) || c.findLeader() == nil || c.isKnownNonMember() {
-		c.announceIfNewer(from, poll.Epoch)
+	if !isLinearizable || c.findLeader() == nil || c.isKnownNonMember() {
+		c.announceNewer(from, poll.Epochs)
 	}
-	c.announceOverride(from, poll.Epoch)
-	if c.replica.Halt != nil && c.getConfiguration().ForcedTerm != 0 && (poll.Epoch > c.getConfiguration().Epoch || poll.Nonce != (wire.Nonce{})) {
+	c.announceOverride(from, epoch)
+	current := c.getConfiguration()
+	if hasDefaultLog && c.replica.Halt != nil && current.ForcedTerm != 0 && (epoch > current.Epoch || isLinearizable) {
 		c.announceHalt(from)
 		return
 	}
-	if poll.Nonce == (wire.Nonce{}) {
+	if !isLinearizable {
 		return
 	}
 	c.startRead(func(err error) {
-		if err == nil && c.replica.Halt == nil && c.getConfiguration().Epoch >= poll.Epoch {
-			c.sendAnnounce(from, c.getConfiguration(), poll.Nonce)
+		if err != nil || c.replica.Halt != nil {
+			return
+		}
+		if views := c.selectViews(poll.Epochs, func(own, known ids.Epoch) bool { return own >= known }); len(views) > 0 {
+			c.sendAnnounce(from, poll.Nonce, views...)
 		}
 	})
 }
 
-// handleProposal checks the certificate and the kind. topology.Apply checks the
-// boot ID and the epoch.
-func (c *Core) handleProposal(from wire.Peer, change topology.Change) {
-	c.checkNodeEpoch(halt{Node: from.Name, Epoch: change.IfEpoch})
-	c.announceIfNewer(from.Endpoint, change.IfEpoch)
-	if change.IfEpoch != c.getConfiguration().Epoch {
-		return
+// handleProposals checks the certificate and the kind. topology.Apply checks the process and the epoch.
+func (c *Core) handleProposals(from wire.Peer, changes []topology.Change) {
+	var accepted []topology.Change
+	knownEpochs := wire.Epochs{}
+	for _, change := range changes {
+		knownEpochs[change.Log] = change.IfEpoch
+		log := c.replica.Logs[change.Log]
+		if log == nil || change.IfEpoch != log.Configuration.Epoch {
+			continue
+		}
+		primary := log.Configuration.FindMember(log.Configuration.Primary().Member)
+		if change.Kind.GetOrigin() != topology.OriginPrimary || from.Name != primary.Name {
+			c.logger.Warn("ignoring a proposal that its sender may not make", "from", from.Name, "log", change.Log, "kind", change.Kind)
+			continue
+		}
+		change.Actor, change.Certificate, change.Time = from.Name, from.Certificate, c.now.UTC()
+		change.Request, change.Evidence = "", nil
+		accepted = append(accepted, change)
 	}
-	if change.Kind.GetOrigin() != topology.OriginPrimary || from.Name != c.getPrimaryMember().Name {
-		c.logger.Warn("ignoring a proposal that its sender may not make", "from", from.Name, "kind", change.Kind)
-		return
+	c.checkNodeEpoch(halt{Node: from.Name, Epoch: knownEpochs[ids.DefaultLog]})
+	c.announceNewer(from.Endpoint, knownEpochs)
+	if len(accepted) > 0 {
+		c.sendToLeader(message{Forward: accepted})
 	}
-	change.Actor, change.Certificate, change.Time = from.Name, from.Certificate, c.now.UTC()
-	change.Request, change.Evidence = "", nil
-	c.sendToLeader(message{Forward: &change})
 }
 
-func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
+func (c *Core) handleProbeReply(from wire.Endpoint, nonce wire.Nonce, reply *wire.LogReport) {
 	c.checkNodeEpoch(newHalt(from.Name, reply.Report))
-	c.announceIfNewer(from, reply.Report.Epoch)
+	c.announceNewer(from, wire.Epochs{reply.Log: reply.Report.Epoch})
 	if reply.Report.ForcedTerm != c.getConfiguration().ForcedTerm {
 		c.announceOverride(from, reply.Report.Epoch)
 	}
 	c.storedEpochs[c.getConfiguration().FindMemberByName(from.Name).ID] = reply.StoredEpoch
 	c.recordNodeEpoch(from.Name, reply.Report)
 	if from.Name == c.getPrimaryMember().Name {
-		c.handlePrimaryReply(reply)
+		c.handlePrimaryReply(nonce, reply.Report)
 	}
 	for _, active := range c.listRounds() {
-		if active.nonce == reply.Nonce {
+		if active.nonce == nonce {
 			active.reports[from.Name], active.reached[from.Name] = reply.Report, true
 		}
 	}
 }
 
-func (c *Core) announceIfNewer(to wire.Endpoint, knownEpoch ids.Epoch) {
-	if c.getConfiguration().Epoch > knownEpoch {
-		c.sendAnnounce(to, c.getConfiguration(), wire.Nonce{})
+// selectViews returns, in order of ID, the logs in knownEpochs that exist and whose epochs satisfy isSelected.
+func (c *Core) selectViews(knownEpochs wire.Epochs, isSelected func(own, known ids.Epoch) bool) (views []*topology.View) {
+	for _, id := range slices.Sorted(maps.Keys(knownEpochs)) {
+		if log := c.replica.Logs[id]; log != nil && isSelected(log.Configuration.Epoch, knownEpochs[id]) {
+			views = append(views, c.replica.findView(id))
+		}
+	}
+	return views
+}
+
+func (c *Core) announceNewer(to wire.Endpoint, knownEpochs wire.Epochs) {
+	if views := c.selectViews(knownEpochs, func(own, known ids.Epoch) bool { return own > known }); len(views) > 0 {
+		c.sendAnnounce(to, wire.Nonce{}, views...)
 	}
 }
 
 // announceOverride lets a node with a higher epoch stop its writes, if that lacks this witness's override.
 func (c *Core) announceOverride(to wire.Endpoint, knownEpoch ids.Epoch) {
 	if current := c.getConfiguration(); current.ForcedTerm != 0 && current.Epoch < knownEpoch {
-		c.sendAnnounce(to, current, wire.Nonce{})
+		c.sendAnnounce(to, wire.Nonce{}, current)
 	}
 }
 
 // announceConfiguration pushes the configuration to the commit set, whose writes
 // may be waiting for it. The leader then tells all others, removed ones included.
-func (c *Core) announceConfiguration(previous *topology.Configuration) {
+func (c *Core) announceConfiguration(previous *topology.View) {
 	current := c.getConfiguration()
 	recipients := current.ListMembersInOrder()
 	if !c.isLeader() {
@@ -110,6 +139,6 @@ func (c *Core) announceConfiguration(previous *topology.Configuration) {
 		}
 	}
 	for _, member := range recipients {
-		c.announceIfNewer(getMemberEndpoint(member), 0)
+		c.sendAnnounce(getMemberEndpoint(member), wire.Nonce{}, current)
 	}
 }

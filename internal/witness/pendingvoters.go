@@ -3,6 +3,7 @@ package witness
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -20,7 +21,7 @@ type pendingVoters struct {
 
 // countPendingVoters does nothing for an odd number of voters: every majority of the next ones then includes a majority of those.
 func (c *Core) countPendingVoters() {
-	if c.group == nil || c.group.pendingVoters != nil || c.getConfiguration().CountVoters()%2 == 1 {
+	if c.group == nil || c.group.pendingVoters != nil || c.getCluster().CountVoters()%2 == 1 {
 		return
 	}
 	entry, next := c.findUnappliedVoters()
@@ -28,7 +29,7 @@ func (c *Core) countPendingVoters() {
 		return
 	}
 	pending := &pendingVoters{index: entry.GetIndex(), term: entry.GetTerm()}
-	for _, witness := range c.getConfiguration().Witnesses {
+	for _, witness := range c.getCluster().Witnesses {
 		switch changed := next.FindWitness(witness.ID); {
 		case changed == nil && !witness.Learner:
 			c.applyRaftChanges(newRaftChange(raftpb.ConfChangeRemoveNode, witness.ID))
@@ -42,13 +43,14 @@ func (c *Core) countPendingVoters() {
 }
 
 // findUnappliedVoters returns the next epoch in this witness's log and its entry, if that epoch changes the witnesses, or nil.
-func (c *Core) findUnappliedVoters() (*raftpb.Entry, *topology.Configuration) {
+func (c *Core) findUnappliedVoters() (*raftpb.Entry, *topology.Cluster) {
 	for _, entry := range c.replica.listUnappliedEntries() {
-		if decoded, err := decodeCommand(entry); err == nil && decoded.Transition != nil && decoded.Transition.Entry.Change.IfEpoch == c.getConfiguration().Epoch {
+		decoded, _ := decodeCommand(entry) // An invalid entry has no batch.
+		if next := decoded.Batch.findTransition(ids.DefaultLog); next != nil && c.replica.isApplicable(decoded.Batch, next) {
 			if entry.GetType() != raftpb.EntryConfChangeV2 {
 				break
 			}
-			return entry, decoded.Transition.Configuration
+			return entry, decoded.Batch.Cluster
 		}
 	}
 	return nil, nil

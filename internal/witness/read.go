@@ -34,7 +34,7 @@ type read struct {
 // ReadConfiguration calls done, within this call or a later one, with a
 // configuration that was the newest at some time in between, or ErrUnavailable.
 // done must not call the Core.
-func (c *Core) ReadConfiguration(now time.Time, done func(*topology.Configuration, error)) error {
+func (c *Core) ReadConfiguration(now time.Time, done func(*topology.View, error)) error {
 	return c.runEvent(now, func() {
 		c.startRead(func(err error) {
 			if err != nil {

@@ -16,7 +16,7 @@ func (c *cluster) submitJSON(witness, change string) (Result, error) {
 	return c.submitRequest(witness, request)
 }
 
-func (c *cluster) commitJSON(witness, change string) *topology.Configuration {
+func (c *cluster) commitJSON(witness, change string) *topology.View {
 	c.t.Helper()
 	result, err := c.submitJSON(witness, change)
 	require.NoError(c.t, err)

@@ -156,7 +156,7 @@ func (r *diskReport) includesOverrideOf(other *diskReport) bool {
 func (c *Core) getNewestReport() *diskReport { return c.restart.reports[c.findNewestReport()] }
 
 // findLaterConfiguration returns a committed configuration that the newest reported log has not applied, or nil.
-func (c *Core) findLaterConfiguration() *topology.Configuration {
+func (c *Core) findLaterConfiguration() *topology.View {
 	if newest := c.getNewestKnown(); newest != nil && newest.Epoch > c.getNewestReport().Epoch {
 		return newest
 	}

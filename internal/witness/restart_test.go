@@ -69,7 +69,7 @@ func TestForgottenAcknowledgementCannotForkAnEpoch(t *testing.T) {
 	c.runFor(time.Second)
 	backup, epoch := c.hosts["w3"].disk.Clone(1), c.newest.Epoch
 	c.blockLinks([]string{"w1"}, []string{"w2", "w4", "w5"})
-	forward := &topology.Change{Kind: topology.KindRemoveStandby, Name: "west-1", IfEpoch: epoch}
+	forward := []topology.Change{{Kind: topology.KindRemoveStandby, Name: "west-1", IfEpoch: epoch}}
 	c.deliverControl(c.hosts["w2"], c.hosts["w1"], encodeJSON(&wire.Control{Witness: encodeJSON(message{Forward: forward})}))
 	c.runFor(20 * time.Millisecond)
 

@@ -25,7 +25,7 @@ func (c *Core) needsConfiguration() bool {
 
 // RestoreConfiguration lets a witness with an empty disk continue from restored, a data
 // node's configuration, unless another witness reports a log. Earlier history is lost.
-func (c *Core) RestoreConfiguration(now time.Time, restored *topology.Configuration, actor string) (wasWaiting bool, err error) {
+func (c *Core) RestoreConfiguration(now time.Time, restored *topology.View, actor string) (wasWaiting bool, err error) {
 	if !c.hasOnlyEmptyReports() {
 		// Another witness was restored a moment ago, and this one copies its log.
 		wasWaiting = c.restart != nil && c.replica == nil
@@ -39,22 +39,24 @@ func (c *Core) RestoreConfiguration(now time.Time, restored *topology.Configurat
 		return false, err
 	}
 	position := uint64(restored.Epoch-restored.SkippedEpochCount) << restoredEpochShift
-	first := &state{Configuration: restored, MayLackEpochs: true, NeedsRestoreID: true, index: position, term: position}
-	first.appendHistory(topology.HistoryEntry{
+	first := newState(restored, topology.HistoryEntry{
 		Epoch: restored.Epoch, Term: restored.Term, Change: topology.Change{Kind: topology.KindAdopt, Actor: actor},
 		Summary: fmt.Sprintf("restored epoch %d from a data node; the witnesses had lost their disks and the earlier history", restored.Epoch),
 	})
+	first.MayLackEpochs, first.NeedsRestoreID, first.index, first.term = true, true, position, position
 	return true, c.runEvent(now, func() {
 		c.logger.Warn("an operator restored the configuration from a data node", "epoch", restored.Epoch, "actor", actor)
 		c.recordFailure(c.joinGroup(&image{Term: new(position), Commit: new(position), Snapshot: first.encodeSnapshot()}))
 	})
 }
 
-func (c *Core) checkRestored(restored *topology.Configuration) error {
+func (c *Core) checkRestored(restored *topology.View) error {
 	self := restored.FindWitnessByName(c.options.Self.Name)
 	switch {
-	case restored.Cluster != c.options.Cluster:
-		return topology.Refuse("the configuration belongs to cluster %.64q, not %s", restored.Cluster, c.options.Cluster)
+	case restored.Log != ids.DefaultLog:
+		return topology.Refuse("the configuration is that of log %d, not of the log `default`", restored.Log)
+	case restored.ClusterID != c.options.Cluster:
+		return topology.Refuse("the configuration belongs to cluster %.64q, not %s", restored.ClusterID, c.options.Cluster)
 	case restored.Epoch <= restored.SkippedEpochCount || restored.Epoch > maxPlausibleEpoch || restored.Epoch-restored.SkippedEpochCount >= 1<<(restoredEpochShift-1):
 		return topology.Refuse("epoch %d is outside the range that can be restored, %d to %d",
 			restored.Epoch, restored.SkippedEpochCount+1, min(restored.SkippedEpochCount+1<<(restoredEpochShift-1)-1, maxPlausibleEpoch))

@@ -37,7 +37,7 @@ type round struct {
 	// widenedAt is when it began to probe members outside the commit set too.
 	widenedAt time.Time
 	// nodeConfiguration is the newest one that a data node sent during a halt.
-	nodeConfiguration *topology.Configuration
+	nodeConfiguration *topology.View
 }
 
 // heldVoteRequest is answered again when this witness reaches the request's
@@ -87,16 +87,16 @@ func (c *Core) sendRoundRequests(active *round) {
 			request.Unreached = append(request.Unreached, member.Name)
 		}
 	}
-	for _, witness := range c.getConfiguration().Witnesses {
+	for _, witness := range c.getCluster().Witnesses {
 		if witness.ID != c.group.id && !witness.Learner {
 			c.sendMessage(getWitnessEndpoint(witness), message{VoteRequest: request})
 		}
 	}
 	for _, member := range c.listProbedMembers(active) {
 		if c.replica.Halt != nil && active.reports[member.Name].Process.Boot == "" {
-			c.options.Send(getMemberEndpoint(member), &wire.Control{Poll: &wire.Poll{Epoch: min(active.epoch, c.replica.Halt.Epoch-1)}})
+			c.options.Send(getMemberEndpoint(member), newPoll(min(active.epoch, c.replica.Halt.Epoch-1), wire.Nonce{}))
 		}
-		c.options.Send(getMemberEndpoint(member), &wire.Control{Probe: &wire.Probe{Nonce: active.nonce}})
+		c.options.Send(getMemberEndpoint(member), newProbe(active.nonce, false))
 	}
 }
 
@@ -128,16 +128,16 @@ func (c *Core) handleVoteRequest(from wire.Endpoint, request voteRequest) {
 	for _, name := range request.Unreached {
 		if member := c.getConfiguration().FindMemberByName(name); member != nil {
 			c.relays[request.Nonce] = c.heldVote
-			c.options.Send(getMemberEndpoint(member), &wire.Control{Probe: &wire.Probe{Nonce: request.Nonce}})
+			c.options.Send(getMemberEndpoint(member), newProbe(request.Nonce, false))
 		}
 	}
 }
 
 // relayReport passes on a member's answer to another witness's round. The votes alone judge a running primary.
-func (c *Core) relayReport(name string, reply *wire.ProbeReply) {
+func (c *Core) relayReport(name string, nonce wire.Nonce, report topology.Report) {
 	current := c.getConfiguration()
-	if held := c.relays[reply.Nonce]; held != nil && held.Epoch == current.Epoch && reply.Report.Process != current.Primary() {
-		c.sendMessage(held.from, message{VoteReply: &voteReply{Nonce: held.Nonce, Vote: c.castVote(), Reports: map[string]topology.Report{name: reply.Report}}})
+	if held := c.relays[nonce]; held != nil && held.Epoch == current.Epoch && report.Process != current.Primary() {
+		c.sendMessage(held.from, message{VoteReply: &voteReply{Nonce: held.Nonce, Vote: c.castVote(), Reports: map[string]topology.Report{name: report}}})
 	}
 }
 
@@ -152,7 +152,7 @@ func (c *Core) castVote() topology.Vote {
 }
 
 func (c *Core) handleVoteReply(from wire.Endpoint, reply *voteReply) {
-	if c.getConfiguration().FindWitnessByName(from.Name).ID != reply.Vote.Witness {
+	if c.getCluster().FindWitnessByName(from.Name).ID != reply.Vote.Witness {
 		return
 	}
 	for _, active := range c.listRounds() {
@@ -170,7 +170,7 @@ func (c *Core) handleVoteReply(from wire.Endpoint, reply *voteReply) {
 // collectEvidence returns the votes against the primary, and the reports.
 func (c *Core) collectEvidence(active *round) *topology.Evidence {
 	current := c.getConfiguration()
-	evidence := &topology.Evidence{RecordedSaved: c.replica.RecordedSaved, Configuration: active.nodeConfiguration}
+	evidence := &topology.Evidence{RecordedSaved: c.replica.getDefaultLog().RecordedSaved, Configuration: active.nodeConfiguration}
 	active.votes[c.group.id] = c.castVote()
 	for _, witness := range current.Witnesses {
 		if vote := active.votes[witness.ID]; vote.Reason != "" {
@@ -205,7 +205,7 @@ func (c *Core) hasAllReports(active *round) bool {
 
 // hasAllVotes is like hasAllReports, for the other voting witnesses.
 func (c *Core) hasAllVotes(active *round) bool {
-	for _, witness := range c.getConfiguration().Witnesses {
+	for _, witness := range c.getCluster().Witnesses {
 		if _, found := active.votes[witness.ID]; !found && !active.refused[witness.Name] && !witness.Learner && witness.ID != c.group.id {
 			return false
 		}

@@ -12,12 +12,12 @@ import (
 
 // overrideAtBothSites leaves the main nodes, w1 and w2 stopped, with an override by clocks that were an hour ahead.
 // It returns that configuration, and the current one, which follows a later override that has a lower epoch.
-func overrideAtBothSites(t *testing.T) (c *cluster, lost, current *topology.Configuration) {
+func overrideAtBothSites(t *testing.T) (c *cluster, lost, current *topology.View) {
 	c = newHealthyCluster(t, 1)
 	c.expectsLostEpochs = true
 	c.commitJSON("w1", `{"kind": "set_policy", "key": "sync_standbys", "value": "1"}`)
 	c.runFor(time.Second)
-	overrideWith := func(nodes, witnesses []string, clockOffset time.Duration) *topology.Configuration {
+	overrideWith := func(nodes, witnesses []string, clockOffset time.Duration) *topology.View {
 		applyToNames(c.names, c.killHost)
 		c.runFor(time.Second)
 		c.now = c.now.Add(clockOffset)
@@ -116,7 +116,7 @@ func TestForcedTermOfTheSamePrimaryKeepsTheSavedOffset(t *testing.T) {
 		c.runFor(2 * time.Second)
 		previous := c.newest
 		forced := c.commitJSON("w1", `{"kind": "revoke", "revocation": {"name": "reports"}}`)
-		require.Equal(t, "whether the nodes must stop their reads", forced.AbandonsLogOf(previous), false)
+		require.Equal(t, "whether the nodes must stop their reads", forced.AbandonsLogOf(&previous.Configuration), false)
 		applyToNames(mainNodes, c.killHost)
 		c.hosts["main-1"].node.setLog(0, 0, 0)
 		applyToNames(mainNodes, c.startHost)
@@ -148,7 +148,7 @@ func TestTrustDisksAdoptsAnOverrideWithoutAListOfForcedTermsOnlyIfThePrimaryFoll
 	_, err := c.submitJSON("w3", `{"kind": "trust_disks"}`)
 	require.ErrorContains(t, err, "separate overrides")
 	primary := c.hosts[current.ListCommitSetNames()[0]].node
-	primary.handleAnnounce(&wire.Announce{Configuration: &unlisted})
+	primary.handleAnnounce(wire.NewAnnounce(&unlisted))
 	require.Equal(t, "the adopted forced term", c.commitJSON("w3", `{"kind": "trust_disks"}`).ForcedTerm, lost.ForcedTerm)
 }
 
@@ -173,7 +173,7 @@ func TestOverrideKeepsTheSavedOffsetUpToTheEndOfItsAppointee(t *testing.T) {
 		c.startHost(appointee.name)
 		c.runFor(3 * time.Second)
 		forced := c.commitJSON("w1", `{"kind": "`+kind+`"}`)
-		require.Equal(t, "the recorded saved offset after "+kind, c.hosts["w1"].core.replica.RecordedSaved, appointee.end)
+		require.Equal(t, "the recorded saved offset after "+kind, c.hosts["w1"].core.replica.getDefaultLog().RecordedSaved, appointee.end)
 		c.killHost(appointee.name)
 		applyToNames(c.nodes, func(name string) { c.hosts[name].node.setLog(0, 0, 0) })
 		applyToNames(c.nodes, c.startHost)

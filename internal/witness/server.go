@@ -34,7 +34,7 @@ type Server struct {
 	mutex sync.Mutex
 	core  *Core
 	// configuration is readable while an event waits for the disk.
-	configuration atomic.Pointer[topology.Configuration]
+	configuration atomic.Pointer[topology.View]
 
 	// lifetime ends, with the cause, when the server must stop.
 	lifetime context.Context
@@ -184,11 +184,11 @@ func (s *Server) Submit(ctx context.Context, request Request) (Result, error) {
 
 // ReadConfiguration returns the newest committed configuration, by a
 // linearizable read. Every error matches ErrUnavailable.
-func (s *Server) ReadConfiguration(ctx context.Context) (*topology.Configuration, error) {
-	outcomes := make(chan outcome[*topology.Configuration], 1)
+func (s *Server) ReadConfiguration(ctx context.Context) (*topology.View, error) {
+	outcomes := make(chan outcome[*topology.View], 1)
 	_ = s.runEvent(func(now time.Time) error {
-		return s.core.ReadConfiguration(now, func(current *topology.Configuration, err error) {
-			outcomes <- outcome[*topology.Configuration]{current, err}
+		return s.core.ReadConfiguration(now, func(current *topology.View, err error) {
+			outcomes <- outcome[*topology.View]{current, err}
 		})
 	})
 	select {
@@ -210,7 +210,7 @@ func (s *Server) TrustDisks() (wasWaiting bool, err error) {
 }
 
 // RestoreConfiguration calls Core.RestoreConfiguration. It affects this witness only.
-func (s *Server) RestoreConfiguration(restored *topology.Configuration, actor string) (wasWaiting bool, err error) {
+func (s *Server) RestoreConfiguration(restored *topology.View, actor string) (wasWaiting bool, err error) {
 	// A refusal must not stop the server, and the next tick returns a disk's error again.
 	_ = s.runEvent(func(now time.Time) error {
 		wasWaiting, err = s.core.RestoreConfiguration(now, restored, actor)
@@ -221,7 +221,7 @@ func (s *Server) RestoreConfiguration(restored *topology.Configuration, actor st
 
 // GetConfiguration returns the newest configuration that this witness has
 // applied, or nil if its disk is empty.
-func (s *Server) GetConfiguration() *topology.Configuration { return s.configuration.Load() }
+func (s *Server) GetConfiguration() *topology.View { return s.configuration.Load() }
 
 // GetHistory returns the applied changes, oldest first. The caller must not modify it.
 func (s *Server) GetHistory() []topology.HistoryEntry { return queryCore(s, s.core.GetHistory) }

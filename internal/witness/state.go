@@ -14,15 +14,11 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// maxHistoryBytes bounds the history, to about 25,000 typical epochs, so that a
-// snapshot fits in one frame. A request ID is forgotten with its epoch.
-const maxHistoryBytes = 8 << 20
-
 // command is the content of a Raft entry. At most one field is set.
 type command struct {
-	Transition *transition  `json:"transition,omitempty"`
-	Saved      *savedOffset `json:"saved,omitempty"`
-	Halt       *halt        `json:"halt,omitempty"`
+	Batch        *batch        `json:"batch,omitempty"`
+	SavedOffsets []savedOffset `json:"saved_offsets,omitempty"`
+	Halt         *halt         `json:"halt,omitempty"`
 	// Barrier changes nothing. Its commit admits the restarted witness that
 	// sent this nonce.
 	Barrier *wire.Nonce `json:"barrier,omitempty"`
@@ -34,22 +30,14 @@ type command struct {
 	RestoreID ids.BootID `json:"restore_id,omitempty"`
 }
 
-// transition carries the result of topology.Apply and not only its input, so
-// that witnesses of different releases cannot disagree about an epoch.
-type transition struct {
-	Configuration *topology.Configuration `json:"configuration"`
-	Entry         topology.HistoryEntry   `json:"entry"`
-	// GroupKey is set if the change publishes its public key.
-	GroupKey ed25519.PrivateKey `json:"group_key,omitempty"`
-}
-
 // savedOffset is a lower bound on what the primary of Term has saved.
 type savedOffset struct {
+	Log    ids.LogID  `json:"log,omitempty"`
 	Term   ids.Term   `json:"term"`
 	Offset ids.Offset `json:"offset"`
 }
 
-// halt records that a data node knows an epoch that the witnesses have lost.
+// halt records that a data node knows an epoch of ids.DefaultLog that the witnesses have lost. It stops the changes of every log.
 type halt struct {
 	Node  string    `json:"node"`
 	Epoch ids.Epoch `json:"epoch"`
@@ -63,46 +51,65 @@ func newHalt(name string, report topology.Report) halt {
 
 // state is the replicated state machine. Its JSON form is the snapshot.
 type state struct {
-	Configuration *topology.Configuration `json:"configuration"`
-	History       []topology.HistoryEntry `json:"history"`
-	HistoryBytes  int                     `json:"history_bytes"`
-	RecordedSaved ids.Offset              `json:"recorded_saved_offset"`
-	Halt          *halt                   `json:"halt,omitempty"`
+	Cluster *topology.Cluster `json:"cluster"`
+	// Logs always has ids.DefaultLog.
+	Logs map[ids.LogID]*logState `json:"logs"`
+	Halt *halt                   `json:"halt,omitempty"`
 	// MayLackEpochs is true from an override of the witnesses' disks; see lostepochs.go. WaivedTerm is the latest command's.
 	MayLackEpochs bool   `json:"may_lack_epochs,omitempty"`
 	WaivedTerm    uint64 `json:"waived_term,omitempty"`
 	// NeedsRestoreID is true from a restore until RestoreID is set; see restore.go.
 	NeedsRestoreID bool       `json:"needs_restore_id,omitempty"`
 	RestoreID      ids.BootID `json:"restore_id,omitempty"`
-	// GroupKey is the private key of Configuration.WitnessKey. It never leaves the witnesses.
+	// GroupKey is the private key of Cluster.WitnessKey. It never leaves the witnesses.
 	GroupKey ed25519.PrivateKey `json:"group_key,omitempty"`
 
 	// index and term identify the last applied Raft entry.
 	index, term uint64
-	requests    map[ids.RequestID]topology.HistoryEntry
+	// defaultView joins Cluster and the record of ids.DefaultLog. It is a new pointer exactly when that log has a new epoch.
+	defaultView *topology.View
+}
+
+// newState returns the state of a cluster that has only ids.DefaultLog.
+func newState(view *topology.View, first topology.HistoryEntry) *state {
+	log := &logState{Configuration: &view.Configuration}
+	log.appendHistory(first)
+	return &state{Cluster: &view.Cluster, Logs: map[ids.LogID]*logState{ids.DefaultLog: log}, defaultView: view}
+}
+
+func (s *state) getDefaultLog() *logState { return s.Logs[ids.DefaultLog] }
+
+// findView returns nil if there is no such log.
+func (s *state) findView(id ids.LogID) *topology.View {
+	if log := s.Logs[id]; log != nil {
+		return topology.NewView(s.Cluster, log.Configuration)
+	}
+	return nil
 }
 
 func decodeState(snapshot *raftpb.Snapshot) (*state, error) {
-	decoded := &state{
-		index:    snapshot.GetMetadata().GetIndex(),
-		term:     snapshot.GetMetadata().GetTerm(),
-		requests: map[ids.RequestID]topology.HistoryEntry{},
+	decoded := &state{index: snapshot.GetMetadata().GetIndex(), term: snapshot.GetMetadata().GetTerm()}
+	err := json.Unmarshal(snapshot.GetData(), decoded)
+	if err == nil && decoded.Logs == nil {
+		err = decoded.decodeLegacyRecords(snapshot.GetData())
 	}
-	if err := json.Unmarshal(snapshot.GetData(), decoded); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
 	}
-	if decoded.Configuration == nil || decoded.index == 0 {
+	if decoded.defaultView = decoded.findView(ids.DefaultLog); decoded.defaultView == nil || decoded.index == 0 {
 		return nil, errors.New("snapshot has no configuration or no index")
 	}
-	for _, entry := range decoded.History {
-		decoded.indexRequest(entry)
+	for id, log := range decoded.Logs {
+		if err := log.finishDecoding(id); err != nil {
+			return nil, err
+		}
 	}
-	return decoded, decoded.Configuration.Validate()
+	return decoded, decoded.Cluster.Validate()
 }
 
 func (s *state) encodeSnapshot() *raftpb.Snapshot {
 	members := &raftpb.ConfState{}
-	for _, witness := range s.Configuration.Witnesses {
+	for _, witness := range s.Cluster.Witnesses {
 		if witness.Learner {
 			members.Learners = append(members.Learners, uint64(witness.ID))
 		} else {
@@ -116,31 +123,29 @@ func (s *state) encodeSnapshot() *raftpb.Snapshot {
 }
 
 func decodeCommand(entry *raftpb.Entry) (command, error) {
-	var decoded command
+	var decoded storedCommand
 	data := entry.GetData()
 	if entry.GetType() == raftpb.EntryConfChangeV2 {
 		var change raftpb.ConfChangeV2
 		if err := proto.Unmarshal(data, &change); err != nil {
-			return decoded, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
+			return command{}, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
 		}
 		data = change.GetContext()
 	}
 	if len(data) == 0 {
-		return decoded, nil
+		return command{}, nil
 	}
 	if err := json.Unmarshal(data, &decoded); err != nil {
-		return decoded, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
+		return command{}, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
 	}
-	if decoded.Transition == nil {
-		return decoded, nil
+	migrated := decoded.migrate()
+	if err := migrated.Batch.validate(); err != nil {
+		return command{}, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
 	}
-	if decoded.Transition.Configuration == nil {
-		return decoded, fmt.Errorf("the transition in Raft entry %d has no configuration", entry.GetIndex())
-	}
-	return decoded, decoded.Transition.Configuration.Validate()
+	return migrated, nil
 }
 
-// applyEntry applies a committed entry and returns its command.
+// applyEntry applies a committed entry and returns its command. A batch in that has only the transitions that took effect.
 func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
 	decoded, err := decodeCommand(entry)
 	if err != nil {
@@ -148,10 +153,10 @@ func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
 	}
 	s.index, s.term = entry.GetIndex(), entry.GetTerm()
 	switch {
-	case decoded.Transition != nil && decoded.Transition.Entry.Change.IfEpoch == s.Configuration.Epoch:
-		s.applyTransition(decoded.Transition)
-	case decoded.Saved != nil && decoded.Saved.Term == s.Configuration.Term:
-		s.RecordedSaved = max(s.RecordedSaved, decoded.Saved.Offset)
+	case decoded.Batch != nil:
+		decoded.Batch.Transitions = s.applyBatch(decoded.Batch)
+	case decoded.SavedOffsets != nil:
+		s.recordSavedOffsets(decoded.SavedOffsets)
 	case decoded.Halt != nil && s.isHaltNeeded(*decoded.Halt):
 		s.Halt = decoded.Halt
 	case decoded.WaivedTerm > s.WaivedTerm:
@@ -170,52 +175,14 @@ func (s *state) isHaltNeeded(cause halt) bool {
 
 // lacksEpoch reports whether the epoch of cause is a lost one. An adoption is the only change that may share its number with one.
 func (s *state) lacksEpoch(cause halt) bool {
-	return cause.Epoch > s.Configuration.Epoch || cause.Epoch == s.Configuration.Epoch && s.Configuration.IsAdoption && cause.LacksAdoption
+	return cause.Epoch > s.defaultView.Epoch || cause.Epoch == s.defaultView.Epoch && s.defaultView.IsAdoption && cause.LacksAdoption
 }
 
-func (s *state) applyTransition(next *transition) {
-	if next.Configuration.AbandonsLogOf(s.Configuration) {
-		s.RecordedSaved = min(s.RecordedSaved, next.findAppointedEnd())
-	}
-	if next.Entry.Change.Kind == topology.KindAdopt {
-		s.Halt, s.MayLackEpochs = nil, true
-	} else if next.Configuration.Epoch > s.Configuration.Epoch+1 {
-		s.MayLackEpochs = false
-	}
-	if next.GroupKey != nil {
-		s.GroupKey = next.GroupKey
-	}
-	s.Configuration = next.Configuration
-	s.appendHistory(next.Entry)
-}
-
-// findAppointedEnd returns the offset up to which the new primary continues its log, or 0 if the evidence does not show it.
-func (t *transition) findAppointedEnd() ids.Offset {
-	if cut := t.Configuration.ForcedEnd; cut.Position > 0 {
-		return cut.Offset
-	}
-	if evidence := t.Entry.Change.Evidence; evidence != nil {
-		if report := evidence.FindReport(t.Configuration.Primary().Member); report != nil {
-			return report.End.Offset
+func (s *state) recordSavedOffsets(offsets []savedOffset) {
+	for _, saved := range offsets {
+		if log := s.Logs[saved.Log]; log != nil && saved.Term == log.Configuration.Term {
+			log.RecordedSaved = max(log.RecordedSaved, saved.Offset)
 		}
-	}
-	return 0
-}
-
-func (s *state) appendHistory(entry topology.HistoryEntry) {
-	s.History = append(s.History, entry)
-	s.HistoryBytes += len(encodeJSON(entry))
-	s.indexRequest(entry)
-	for s.HistoryBytes > maxHistoryBytes && len(s.History) > 1 {
-		delete(s.requests, s.History[0].Change.Request)
-		s.HistoryBytes -= len(encodeJSON(s.History[0]))
-		s.History = s.History[1:]
-	}
-}
-
-func (s *state) indexRequest(entry topology.HistoryEntry) {
-	if entry.Change.Request != "" {
-		s.requests[entry.Change.Request] = entry
 	}
 }
 

@@ -60,7 +60,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{Name: c.options.Self.Name, State: c.getState(), NeedsTrustDisks: c.needsTrustDisks() || c.needsConfiguration(), WaitingFor: found.description, Command: found.command}
 	if c.replica != nil {
 		status.Epoch, status.Term = c.getConfiguration().Epoch, c.getConfiguration().Term
-		status.RecordedSavedOffset, status.Halted = c.replica.RecordedSaved, c.replica.Halt != nil
+		status.RecordedSavedOffset, status.Halted = c.replica.getDefaultLog().RecordedSaved, c.replica.Halt != nil
 	}
 	if c.group != nil && status.State != StateNotMember {
 		status.PrimaryUnreachable = c.detector.getUnreachableReason()
@@ -81,7 +81,7 @@ func (c *Core) getState() State {
 		}
 		return StateRestarting
 	}
-	switch self := c.getConfiguration().FindWitness(c.group.id); {
+	switch self := c.getCluster().FindWitness(c.group.id); {
 	case self == nil:
 		return StateNotMember
 	case self.Learner:

@@ -38,7 +38,7 @@ var errNoImage = errors.New("the file has no intact snapshot")
 
 // Bootstrap writes the data directory of one of a new cluster's witnesses.
 // Nothing else creates a cluster: a witness with an empty directory only joins.
-func Bootstrap(fileSystem vfs.FS, directory string, genesis *topology.Configuration, name string) error {
+func Bootstrap(fileSystem vfs.FS, directory string, genesis *topology.View, name string) error {
 	if genesis.FindWitnessByName(name) == nil {
 		return fmt.Errorf("the first configuration has no witness named %q", name)
 	}
@@ -49,8 +49,8 @@ func Bootstrap(fileSystem vfs.FS, directory string, genesis *topology.Configurat
 	if _, err := vfs.ReadFile(fileSystem, store.path); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s already exists", store.path), err, store.close())
 	}
-	first := &state{Configuration: genesis, index: 1, term: 1}
-	first.appendHistory(topology.NewHistoryEntry(nil, genesis, topology.Change{Kind: topology.KindGenesis, Actor: "init"}))
+	first := newState(genesis, topology.NewHistoryEntry(nil, genesis, topology.Change{Kind: topology.KindGenesis, Actor: "init"}))
+	first.index, first.term = 1, 1
 	err = store.replaceImage(&image{Term: new(first.term), Commit: new(first.index), Snapshot: first.encodeSnapshot()})
 	return errors.Join(err, store.close())
 }

@@ -74,8 +74,9 @@ func checkFixture(t *testing.T, fixture []byte) {
 	if names := strings.Join(current.ListCommitSetNames(), " "); current.Epoch != 6 || current.Term != 5 || names != "main-2 main-3 east-1" || len(current.Witnesses) != 4 {
 		t.Errorf("unexpected configuration %+v", current)
 	}
-	if core.replica.RecordedSaved != 42 || core.replica.requests["fixture"].Epoch != 4 || len(core.GetHistory()[4].Change.Evidence.Votes) < 3 {
-		t.Errorf("unexpected recorded offset %d or history %+v", core.replica.RecordedSaved, core.GetHistory())
+	log := core.replica.getDefaultLog()
+	if log.RecordedSaved != 42 || log.requests["fixture"].Epoch != 4 || len(core.GetHistory()[4].Change.Evidence.Votes) < 3 {
+		t.Errorf("unexpected recorded offset %d or history %+v", log.RecordedSaved, core.GetHistory())
 	}
 }
 

@@ -14,7 +14,7 @@ type stubNode struct {
 	cluster       *cluster
 	host          *host
 	report        topology.Report
-	configuration *topology.Configuration
+	configuration *topology.View
 	tickCount     int
 	// epochAtStart was committed before this process started.
 	epochAtStart ids.Epoch
@@ -33,7 +33,7 @@ func (n *stubNode) setLog(term ids.Term, end, saved ids.Offset) {
 
 func (n *stubNode) tick() {
 	n.tickCount++
-	if poll := (&wire.Poll{Epoch: n.report.Epoch}); !n.report.Confirmed && n.tickCount%2 == 0 {
+	if poll := (&wire.Poll{Epochs: wire.Epochs{ids.DefaultLog: n.report.Epoch}}); !n.report.Confirmed && n.tickCount%2 == 0 {
 		poll.Nonce = wire.Nonce{Boot: n.report.Process.Boot, Count: uint64(n.tickCount)}
 		n.sendToWitnesses(&wire.Control{Poll: poll})
 	} else if n.tickCount%20 == 0 {
@@ -51,9 +51,12 @@ func (n *stubNode) sendToWitnesses(control *wire.Control) {
 func (n *stubNode) handleControl(from wire.Endpoint, control *wire.Control) {
 	switch {
 	case control.Probe != nil:
-		n.cluster.sendControl(n.host, from, &wire.Control{ProbeReply: &wire.ProbeReply{Nonce: control.Probe.Nonce, Report: n.report, StoredEpoch: n.report.Epoch}})
-	case control.Poll != nil && n.report.Epoch > control.Poll.Epoch:
-		n.cluster.sendControl(n.host, from, &wire.Control{Announce: &wire.Announce{Configuration: n.configuration, Nonce: control.Poll.Nonce}})
+		reports := []wire.LogReport{{Report: n.report, StoredEpoch: n.report.Epoch}}
+		n.cluster.sendControl(n.host, from, &wire.Control{ProbeReply: &wire.ProbeReply{Nonce: control.Probe.Nonce, Reports: reports}})
+	case control.Poll != nil && n.report.Epoch > control.Poll.Epochs[ids.DefaultLog]:
+		announce := wire.NewAnnounce(n.configuration)
+		announce.Nonce = control.Poll.Nonce
+		n.cluster.sendControl(n.host, from, &wire.Control{Announce: announce})
 	case control.Poll != nil && control.Poll.Nonce != (wire.Nonce{}):
 		n.cluster.sendControl(n.host, from, &wire.Control{Announce: &wire.Announce{Nonce: control.Poll.Nonce}})
 	case control.Announce != nil:
@@ -62,7 +65,10 @@ func (n *stubNode) handleControl(from wire.Endpoint, control *wire.Control) {
 }
 
 func (n *stubNode) handleAnnounce(announce *wire.Announce) {
-	announced := announce.Configuration
+	announced := announce.FindDefaultView()
+	if announced == nil {
+		return
+	}
 	if announce.Nonce.Boot == n.report.Process.Boot {
 		if n.report.Confirmed = true; announced.Epoch < n.epochAtStart && !n.cluster.expectsLostEpochs {
 			n.cluster.t.Fatalf("a linearizable read by %s returned epoch %d after epoch %d was committed", n.host.Name, announced.Epoch, n.epochAtStart)
@@ -99,6 +105,6 @@ func (n *stubNode) repairCommitSet() {
 	}
 	if len(commitSet) > current.Policy.SyncStandbys && !slices.Equal(commitSet, current.CommitSet) {
 		change := &topology.Change{Kind: topology.KindSetCommitSet, IfEpoch: current.Epoch, Proposer: n.report.Process, CommitSet: commitSet}
-		n.sendToWitnesses(&wire.Control{Propose: change})
+		n.sendToWitnesses(&wire.Control{Propose: []topology.Change{*change}})
 	}
 }

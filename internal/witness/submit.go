@@ -38,8 +38,8 @@ type Request struct {
 
 // Result is the effect that a request had or, for a dry run, would have.
 type Result struct {
-	Previous *topology.Configuration `json:"previous"`
-	Current  *topology.Configuration `json:"current"`
+	Previous *topology.View `json:"previous"`
+	Current  *topology.View `json:"current"`
 	// AlreadyDone is true if the goal already held, or the request ID is in the
 	// history. Previous and Current are then the same.
 	AlreadyDone bool `json:"already_done,omitempty"`
@@ -91,6 +91,9 @@ func (c *Core) prepareChange(change *topology.Change) error {
 	if change.Kind.GetOrigin() != topology.OriginOperator {
 		return topology.Refuse("%.64q is not a kind of change that an operator may request", change.Kind)
 	}
+	if change.Log != ids.DefaultLog {
+		return topology.Refuse("no log has ID %d", change.Log)
+	}
 	if change.Request == "" {
 		nonce := c.newNonce()
 		change.Request = ids.RequestID(fmt.Sprintf("%s-%d", nonce.Boot, nonce.Count))
@@ -129,7 +132,7 @@ func (c *Core) abandonRequests() {
 	c.submissions, c.reads = nil, nil
 }
 
-func (c *Core) markSubmissionsCommitted(previous *topology.Configuration, entry topology.HistoryEntry) {
+func (c *Core) markSubmissionsCommitted(previous *topology.View, entry topology.HistoryEntry) {
 	for _, pending := range c.submissions {
 		if forwarded := pending.forwarded; forwarded != nil && forwarded.IfEpoch == previous.Epoch && isSameRequest(*forwarded, entry.Change) {
 			pending.committed, pending.result.Current, pending.result.Summary = true, c.getConfiguration(), entry.Summary
@@ -143,7 +146,7 @@ func (c *Core) tickSubmissions() {
 			continue
 		}
 		if pending.forwarded != nil {
-			c.sendToLeader(message{Forward: pending.forwarded})
+			c.sendToLeader(message{Forward: []topology.Change{*pending.forwarded}})
 		} else if pending.round != nil {
 			c.tickRound(pending.round)
 			c.requestTrimDeferral(pending, lateReplyTimeout)
@@ -177,7 +180,7 @@ func (c *Core) advanceSubmissions() {
 func (c *Core) decideSubmission(pending *submission) {
 	current, change := c.getConfiguration(), pending.request.Change
 	result := Result{Previous: current, Current: current}
-	if entry, isRepeat := c.replica.requests[change.Request]; isRepeat && isSameRequest(change, entry.Change) {
+	if entry, isRepeat := c.replica.getDefaultLog().requests[change.Request]; isRepeat && isSameRequest(change, entry.Change) {
 		result.AlreadyDone, result.Summary = true, entry.Summary
 		pending.finish(result, nil)
 		return
@@ -211,7 +214,7 @@ func (c *Core) decideSubmission(pending *submission) {
 		return
 	}
 	pending.forwarded, pending.result, pending.round = &change, result, nil
-	c.sendToLeader(message{Forward: pending.forwarded})
+	c.sendToLeader(message{Forward: []topology.Change{*pending.forwarded}})
 }
 
 // isSameRequest compares what an operator asked for with what was committed.

@@ -71,12 +71,12 @@ func (c *Core) surveyCluster(pending *submission) bool {
 }
 
 func (c *Core) getKnownSavedOffset() ids.Offset {
-	return max(c.replica.RecordedSaved, c.detector.savedOffset, c.getConfiguration().TrimOffset)
+	return max(c.replica.getDefaultLog().RecordedSaved, c.detector.savedOffset, c.getConfiguration().TrimOffset)
 }
 
 // checkChange adds the survey's evidence to change, and applies it with the
 // checks that topology.Apply lacks the facts for.
-func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Configuration, error) {
+func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.View, error) {
 	if change.Kind.IsOverride() || c.getConfiguration().IsStartOver(*change) {
 		change.Evidence = c.collectEvidence(survey)
 	}
@@ -85,7 +85,7 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Co
 			return nil, err
 		}
 	}
-	next, err := c.applyChange(*change)
+	next, err := applyChange(c.getConfiguration(), *change)
 	switch {
 	case err != nil:
 		return nil, err
@@ -97,7 +97,7 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Co
 	case change.Kind == topology.KindRevoke:
 		return next, c.checkSerialIsWhole(*change)
 	case change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset():
-		if saved := c.collectEvidence(survey).GetKnownSaved(next); change.Offset > saved {
+		if saved := c.collectEvidence(survey).GetKnownSaved(&next.Configuration); change.Offset > saved {
 			return nil, topology.Refuse("offset %d is beyond the saved offset, %d", change.Offset, saved)
 		}
 	}
@@ -105,8 +105,8 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Co
 }
 
 // applyChange is topology.Apply, but also refuses a result that would end every witness that encodes or decodes it.
-func (c *Core) applyChange(change topology.Change) (*topology.Configuration, error) {
-	next, err := topology.Apply(c.getConfiguration(), change)
+func applyChange(current *topology.View, change topology.Change) (*topology.View, error) {
+	next, err := topology.Apply(current, change)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (c *Core) checkSerialIsWhole(change topology.Change) error {
 	return nil
 }
 
-func (c *Core) checkWitnessMajority(next *topology.Configuration, survey *round) error {
+func (c *Core) checkWitnessMajority(next *topology.View, survey *round) error {
 	reachableCount := 0
 	for _, witness := range next.Witnesses {
 		if _, replied := survey.votes[witness.ID]; !witness.Learner && (replied || witness.ID == c.group.id) {
@@ -142,15 +142,15 @@ func (c *Core) checkWitnessMajority(next *topology.Configuration, survey *round)
 	return nil
 }
 
-func (c *Core) checkNodesAreInformed(next *topology.Configuration) error {
-	if uninformed := c.listUninformedNodes(); len(uninformed) > 0 && next.CountVoters() != c.getConfiguration().CountVoters() {
+func (c *Core) checkNodesAreInformed(next *topology.View) error {
+	if uninformed := c.listUninformedNodes(); len(uninformed) > 0 && next.CountVoters() != c.getCluster().CountVoters() {
 		return topology.Refuse("%s; start, reconnect or remove %s", uninformedNodesReason, strings.Join(uninformed, ", "))
 	}
 	return nil
 }
 
-func describeEvidence(current *topology.Configuration, change topology.Change) *Evidence {
-	described := &Evidence{Votes: map[string]string{}, KnownSavedOffset: change.Evidence.GetKnownSaved(current)}
+func describeEvidence(current *topology.View, change topology.Change) *Evidence {
+	described := &Evidence{Votes: map[string]string{}, KnownSavedOffset: change.Evidence.GetKnownSaved(&current.Configuration)}
 	for _, vote := range change.Evidence.Votes {
 		described.Votes[current.FindWitness(vote.Witness).Name] = vote.Reason
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // The clock is simulated, so these bounds count round trips and timeouts, and
@@ -115,7 +114,7 @@ func TestOnlyAPrimaryWithWritersIsProbedBetweenTicks(t *testing.T) {
 	report := topology.Report{Process: core.detector.primary, Epoch: core.getConfiguration().Epoch, Healthy: true}
 	report.Saved.Offset = core.detector.savedOffset + 1
 	for _, expected := range []bool{true, false} { // The second reply repeats the saved offset.
-		core.handlePrimaryReply(&wire.ProbeReply{Nonce: core.newNonce(), Report: report})
+		core.handlePrimaryReply(core.newNonce(), report)
 		_, isBeforeTick := core.GetDetectorDelay()
 		require.Equal(t, "a probe before the next tick", isBeforeTick, expected)
 	}

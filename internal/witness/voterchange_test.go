@@ -66,7 +66,7 @@ func TestWitnessStopsCountingTheVotersOfAReplacedEntry(t *testing.T) {
 	isolated := c.hosts["w1"].core
 	countRaftVoters := func() int { return len(isolated.group.node.Status().Config.Voters.IDs()) }
 	c.blockLinks([]string{"w1"}, c.witnesses)
-	forward := &topology.Change{Kind: topology.KindRemoveWitness, Name: "w4", IfEpoch: c.newest.Epoch}
+	forward := []topology.Change{{Kind: topology.KindRemoveWitness, Name: "w4", IfEpoch: c.newest.Epoch}}
 	c.deliverControl(c.hosts["w2"], c.hosts["w1"], encodeJSON(&wire.Control{Witness: encodeJSON(message{Forward: forward})}))
 	c.runFor(4 * time.Second)
 	require.Equal(t, "the voters that w1 counts without a leader", countRaftVoters(), 3)

@@ -195,7 +195,7 @@ func TestDamagedObjectIsFoundAndNeverServed(t *testing.T) {
 
 func TestReadersFollowTheBranchOfAnOverride(t *testing.T) {
 	description := newTopology()
-	description.Policy.SyncStandbys, description.Policy.FailureTimeout = 0, 500*time.Millisecond
+	description.Policy.SyncStandbys, description.FailureTimeout = 0, 500*time.Millisecond
 	description.Nodes = description.Nodes[:2]
 	f := startWithDirectory(t, description)
 	f.appendRecords(100)

@@ -33,7 +33,7 @@ const asyncName = "east-1"
 
 func startCluster(t *testing.T) *clustertest.Cluster {
 	layout := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}, {Name: "east", NodeCount: 3, WitnessCount: 2}})
-	layout.Policy.SyncTimeout, layout.Policy.FailureTimeout = clustertest.NewStableTopology().Policy.SyncTimeout, time.Minute // A busy machine must cause no epoch.
+	layout.Policy.SyncTimeout, layout.FailureTimeout = clustertest.NewStableTopology().Policy.SyncTimeout, time.Minute // A busy machine must cause no epoch.
 	return clustertest.Start(t, layout)
 }
 
@@ -64,7 +64,7 @@ func issueCredentials(t *testing.T, c *clustertest.Cluster, role pki.Role, name 
 }
 
 // awaitEpoch waits until every member and witness knows the newest epoch.
-func awaitEpoch(t *testing.T, c *clustertest.Cluster) (current *topology.Configuration) {
+func awaitEpoch(t *testing.T, c *clustertest.Cluster) (current *topology.View) {
 	clustertest.WaitUntil(t, func() error {
 		current = c.GetStatus().Configuration
 		for _, endpoint := range listEndpoints(current) {
@@ -77,7 +77,7 @@ func awaitEpoch(t *testing.T, c *clustertest.Cluster) (current *topology.Configu
 	return current
 }
 
-func listEndpoints(current *topology.Configuration) []wire.Endpoint {
+func listEndpoints(current *topology.View) []wire.Endpoint {
 	return slices.Concat(admin.ListNodeEndpoints(current), admin.ListWitnessEndpoints(current))
 }
 
@@ -161,7 +161,7 @@ func (s *sender) sendEverything(t *testing.T, to wire.Endpoint, forger *forger, 
 					controls = append(controls, control)
 				}
 			}
-			messages = append(messages, append(controls, &wire.Control{Poll: &wire.Poll{}}))
+			messages = append(messages, append(controls, &wire.Control{Poll: &wire.Poll{Epochs: wire.Epochs{ids.DefaultLog: 0}}}))
 		}
 		for _, message := range messages {
 			replies, _ := s.exchangeFrames(t, to, service, message)
@@ -173,7 +173,7 @@ func (s *sender) sendEverything(t *testing.T, to wire.Endpoint, forger *forger, 
 }
 
 // checkControlReplies waits for the answer to the last Poll, which follows any other reply.
-func (s *sender) checkControlReplies(t *testing.T, from string, current *topology.Configuration) {
+func (s *sender) checkControlReplies(t *testing.T, from string, current *topology.View) {
 	clustertest.WaitUntil(t, func() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -181,7 +181,7 @@ func (s *sender) checkControlReplies(t *testing.T, from string, current *topolog
 			return fmt.Errorf("%s has not announced the configuration", from)
 		}
 		for _, reply := range s.replies[from] {
-			if reply.Announce == nil || reply.Announce.Configuration.Epoch != current.Epoch {
+			if reply.Announce == nil || reply.Announce.FindDefaultView().Epoch != current.Epoch {
 				t.Errorf("%s replied %.200s, expected only epoch %d", from, encodeJSON(reply), current.Epoch)
 			}
 		}

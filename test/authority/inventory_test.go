@@ -59,7 +59,7 @@ func listDeclaredNames(t *testing.T, directory, typeName string) (names []string
 func TestEveryMessageHasASampleAndARow(t *testing.T) {
 	manual, err := os.ReadFile(filepath.Join(repositoryRoot, "docs/security.md"))
 	require.NoError(t, err)
-	forger := &forger{current: &topology.Configuration{CommitSet: []topology.Process{{}}}}
+	forger := &forger{current: &topology.View{Configuration: topology.Configuration{CommitSet: []topology.Process{{}}}}}
 	for _, group := range []struct {
 		directory, typeName string
 		sampled             []string

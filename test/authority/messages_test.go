@@ -19,7 +19,7 @@ const forgedNumber = 1000
 
 // forger builds messages that would change the state of a recipient that accepted them.
 type forger struct {
-	current *topology.Configuration
+	current *topology.View
 	// witnessID is the ID that the sender had or claims, and recipientID that of a witness.
 	witnessID, recipientID ids.WitnessID
 }
@@ -35,7 +35,7 @@ func encodeJSON(value any) []byte {
 }
 
 // forgeConfiguration returns a later epoch that trims the log.
-func (f *forger) forgeConfiguration() *topology.Configuration {
+func (f *forger) forgeConfiguration() *topology.View {
 	forged := *f.current
 	forged.Epoch, forged.TrimOffset = forgedNumber, 1
 	return &forged
@@ -44,11 +44,11 @@ func (f *forger) forgeConfiguration() *topology.Configuration {
 func (f *forger) listFrames() map[string]wire.Message {
 	point := ids.Point{Position: 1 << 30, Offset: 1 << 20}
 	ack := wire.Ack{Received: point, Durable: point}
-	announce := &wire.Announce{Configuration: f.forgeConfiguration()}
+	announce := wire.NewAnnounce(f.forgeConfiguration())
 	control := (&wire.Control{Announce: announce}).AppendFrame(nil)[wire.FrameHeaderSize:]
 	payload := record.Payload(nil).AppendRecord([]byte("forged"))
 	return map[string]wire.Message{
-		"Hello":       &wire.Hello{Protocol: wire.ClientProtocolVersion, Cluster: f.current.Cluster, Service: wire.ServiceClient},
+		"Hello":       &wire.Hello{Protocol: wire.ClientProtocolVersion, Cluster: f.current.ClusterID, Service: wire.ServiceClient},
 		"Error":       wire.NewError(wire.CodeDeposed, "forged"),
 		"Keepalive":   wire.Signal(wire.TypeKeepalive),
 		"Control":     &wire.Control{Announce: announce},
@@ -68,7 +68,7 @@ func (f *forger) listFrames() map[string]wire.Message {
 		"ReceiverStatus": &wire.ReceiverStatus{State: wire.ReceiverStreaming},
 
 		"Announce":       announce,
-		"Attach":         &wire.Attach{Configuration: f.forgeConfiguration()},
+		"Attach":         &wire.Attach{Configuration: announce.Logs[0], Cluster: announce.Cluster},
 		"Attached":       &wire.Attached{Ack: ack},
 		"Ack":            &ack,
 		"Ship":           &wire.Ship{Saved: point},
@@ -106,13 +106,13 @@ func (f *forger) listControls() map[string][]*wire.Control {
 			betweenWitnesses = append(betweenWitnesses, &wire.Control{Witness: encodeJSON(message)})
 		}
 	}
-	proposal := &topology.Change{Kind: topology.KindDropHold, Name: asyncName, IfEpoch: f.current.Epoch, Proposer: f.current.Primary()}
+	proposal := topology.Change{Kind: topology.KindDropHold, Name: asyncName, IfEpoch: f.current.Epoch, Proposer: f.current.Primary()}
 	return map[string][]*wire.Control{
-		"Probe":      {{Probe: &wire.Probe{}}},
-		"ProbeReply": {{ProbeReply: &wire.ProbeReply{Report: topology.Report{Epoch: forgedNumber}}}},
-		"Poll":       {{Poll: &wire.Poll{Epoch: forgedNumber}}},
-		"Announce":   {{Announce: &wire.Announce{Configuration: f.forgeConfiguration()}}},
-		"Propose":    {{Propose: proposal}},
+		"Probe":      {{Probe: &wire.Probe{Logs: []ids.LogID{ids.DefaultLog}}}},
+		"ProbeReply": {{ProbeReply: &wire.ProbeReply{Reports: []wire.LogReport{{Report: topology.Report{Epoch: forgedNumber}}}}}},
+		"Poll":       {{Poll: &wire.Poll{Epochs: wire.Epochs{ids.DefaultLog: forgedNumber}}}},
+		"Announce":   {{Announce: wire.NewAnnounce(f.forgeConfiguration())}},
+		"Propose":    {{Propose: []topology.Change{proposal}}},
 		"Witness":    betweenWitnesses,
 	}
 }
@@ -132,7 +132,7 @@ func (f *forger) listWitnessMessages() map[string][]object {
 		"Suspicion":    {{"suspicion": f.current.Term}},
 		"VoteRequest":  {{"vote_request": object{"epoch": f.current.Epoch}}},
 		"VoteReply":    {{"vote_reply": object{"vote": topology.Vote{Witness: f.witnessID, Epoch: f.current.Epoch, Reason: "forged"}}}},
-		"Forward":      {{"forward": topology.Change{Kind: topology.KindTrim, Offset: 1, IfEpoch: f.current.Epoch}}},
+		"Forward":      {{"forward": []topology.Change{{Kind: topology.KindTrim, Offset: 1, IfEpoch: f.current.Epoch}}}},
 		"Halt":         {{"halt": object{"node": asyncName, "epoch": forgedNumber}}},
 		"DeferTrims":   {{"defer_trims_ns": forgedNumber}},
 		"Diverged":     {{"diverged": wire.Nonce{Boot: "forged", Count: 2}}},

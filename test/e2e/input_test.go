@@ -166,7 +166,7 @@ func TestOverloadIsRefusedAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	description := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 2, WitnessCount: 1}})
 	description.Policy.History.Bytes, description.Policy.SyncStandbys, description.Policy.SyncTimeout = 8<<20, 1, 10*time.Minute
-	description.Policy.FailureTimeout = time.Minute
+	description.FailureTimeout = time.Minute
 	c := clustertest.Start(t, description)
 	options, err := client.LoadOptions(c.GetContextPath())
 	c.Must(err)

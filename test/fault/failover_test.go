@@ -47,7 +47,7 @@ func TestOnlyALongFreezeOfThePrimaryCausesFailover(t *testing.T) {
 		freezeDuration += hostDelay
 		c.awaitRecords(recordRate)
 		term := c.AwaitHealthy().Term
-		if term != before.Term && freezeDuration >= before.Configuration.Policy.FailureTimeout {
+		if term != before.Term && freezeDuration >= before.Configuration.FailureTimeout {
 			return fmt.Errorf("a stall of the host extended the short freeze to %v, which exceeds failure_timeout", freezeDuration)
 		}
 		expectEqual(t, "the term after a short freeze", term, before.Term)
@@ -90,7 +90,7 @@ func TestWithoutWitnessMajorityWritesContinueAndFailoverWaits(t *testing.T) {
 
 	c.Must(c.inject.Kill("main-1"))
 	awaitFinding(c.Cluster, "no_primary", "witness majority")
-	time.Sleep(before.Configuration.Policy.FailureTimeout)
+	time.Sleep(before.Configuration.FailureTimeout)
 	expectEqual(t, "the term without a majority", c.GetStatus().Term, before.Term)
 	c.Must(c.inject.Restore("witness-1", "witness-2", "witness-3"))
 	if c.awaitReplacement("main-1").FindMember("east-2") == nil {
@@ -123,7 +123,7 @@ func TestAnotherCandidateReplacesOneThatIsLost(t *testing.T) {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
 			description := stabilizeCommitSet(newTopology(newSite("main", 4, 0), newSite("east", 2, 0), newSite("quorum", 0, 3)))
-			description.Policy.FailureTimeout = time.Minute // A failover would end the proposal, if the host prolongs the partition.
+			description.FailureTimeout = time.Minute // A failover would end the proposal, if the host prolongs the partition.
 			c := startLoadedCluster(t, description)
 			if scenario.isProposed { // The proposal stays in the network.
 				c.Must(c.inject.AddPartition(linkemulator.Partition{From: []string{"main-1"}, To: []string{"quorum"}, OneWay: true}))
@@ -167,7 +167,7 @@ func TestEmptyStandbyDoesNotLeadAfterPowerCut(t *testing.T) {
 	c.Must(c.inject.Restore("main-1", "main-2", "main-3"))
 	appointed := c.AwaitStatus("a primary is appointed", func(status *admin.Status) bool { return status.Term > before.Term })
 	c.Must(c.inject.Kill(appointed.Primary))
-	time.Sleep(before.Configuration.Policy.FailureTimeout + time.Second)
+	time.Sleep(before.Configuration.FailureTimeout + time.Second)
 	if primary := c.GetStatus().Primary; appointed.Primary == "main-2" || primary == "main-2" {
 		t.Fatalf("the primaries were %s and %s, expected neither to be the empty main-2", appointed.Primary, primary)
 	}

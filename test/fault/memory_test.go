@@ -19,7 +19,7 @@ func TestLargeRecordsCostThePrimaryNoMemoryForEachStandbyOrReader(t *testing.T) 
 	const largeRecordBytes, recordCount, readerCount, maxGrowthBytes = 16 << 20, 4, 16, 256 << 20
 	description := newTopology(newSite("main", 3, 1), newSite("east", 6, 0))
 	description.Policy.MaxRecordBytes, description.Policy.History.Bytes = largeRecordBytes, 2*recordCount*largeRecordBytes
-	description.Policy.SyncTimeout, description.Policy.FailureTimeout, description.Nodes[0].CacheBytes = time.Minute, time.Minute, 4<<20
+	description.Policy.SyncTimeout, description.FailureTimeout, description.Nodes[0].CacheBytes = time.Minute, time.Minute, 4<<20
 	c := clustertest.Start(t, description)
 	before, err := c.MeasureUsage("main-1")
 	c.Must(err)

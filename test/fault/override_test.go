@@ -157,7 +157,7 @@ func TestOverrideCommitsOnlyTheConfirmedAppointment(t *testing.T) {
 func TestOverrideCommitsOnlyTheConfirmedAdoption(t *testing.T) {
 	t.Parallel()
 	layout := newTopology(newSite("main", 1, 0), newSite("quorum", 0, 1))
-	layout.Policy.SyncStandbys, layout.Policy.FailureTimeout = 0, time.Minute
+	layout.Policy.SyncStandbys, layout.FailureTimeout = 0, time.Minute
 	c := clustertest.Start(t, layout)
 	c.Must(c.Terminate("quorum"))
 	c.Must(c.SaveImage("quorum"))

@@ -17,7 +17,7 @@ import (
 // startStoppedSites returns three sites with one node each, and one witness, all stopped.
 func startStoppedSites(t *testing.T) *clustertest.Cluster {
 	description := newTopology(newSite("main", 1, 0), newSite("east", 1, 0), newSite("west", 1, 0), newSite("quorum", 0, 1))
-	description.Policy.SyncStandbys, description.Policy.FailureTimeout = 0, time.Minute
+	description.Policy.SyncStandbys, description.FailureTimeout = 0, time.Minute
 	c := clustertest.Start(t, description)
 	c.Must(c.Terminate("quorum"))
 	c.Must(c.Terminate("main", "east", "west"))

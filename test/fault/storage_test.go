@@ -105,7 +105,7 @@ func testPrimaryWithForeignLog(t *testing.T, hasSavedPoint bool) {
 	// The foreign log leads only if main-2 is in the commit set, and both logs have the same last term.
 	startCluster := func(nodeCount int) *clustertest.Cluster {
 		description := stabilizeCommitSet(newTopology(newSite("main", nodeCount, 3)))
-		description.Policy.FailureTimeout = time.Minute
+		description.FailureTimeout = time.Minute
 		for index, node := range description.Nodes {
 			description.Nodes[index].AsyncOnly = node.Name == "main-4"
 		}

@@ -39,8 +39,8 @@ func TestHTTPWritersDelayNoProbeOfAPrimaryWithOneCore(t *testing.T) {
 	}
 	description := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}})
 	description.Policy.History.Bytes = 4 << 30
-	maxDelay := description.Policy.FailureTimeout / 8
-	description.Policy.FailureTimeout = time.Minute // A failover would end the measurement.
+	maxDelay := description.FailureTimeout / 8
+	description.FailureTimeout = time.Minute // A failover would end the measurement.
 	cluster, err := devcluster.Open(devcluster.Options{Directory: t.TempDir(), Executable: clustertest.GetBinary(t), Topology: description, DirectLocal: true})
 	require.NoError(t, err)
 	defer cluster.Close()

@@ -229,7 +229,7 @@ func TestPostgresSmartShutdownOutlastsAStalledLog(t *testing.T) {
 			t.Parallel()
 			// failure_timeout is the attached receiver's wal_sender_timeout. A stall of the host must not end the one connection that the server still serves.
 			description := devcluster.NewSmallTopology()
-			description.Policy.FailureTimeout = 4 * time.Second
+			description.FailureTimeout = 4 * time.Second
 			f := newFixture(t, description)
 			var primary *server
 			var receiver *process

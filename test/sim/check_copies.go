@@ -125,7 +125,7 @@ func (s *simulation) checkExpiry(n *nodeShell, expired ids.RangeSet, decidedIn i
 }
 
 // checkDepartures runs when change is committed, before next is the newest configuration.
-func (s *simulation) checkDepartures(previous, next *topology.Configuration, change topology.Change) {
+func (s *simulation) checkDepartures(previous, next *topology.View, change topology.Change) {
 	if member := previous.FindMemberByName(change.Name); change.Kind == topology.KindRemoveStandby {
 		h := s.hostsByAddress[member.Address]
 		if h.mayLoseHistory = change.AllowHistoryLoss; !member.Retiring {
@@ -151,7 +151,7 @@ func (s *simulation) checkDepartures(previous, next *topology.Configuration, cha
 }
 
 // inheritClaim covers what the member had when the guard examined it. Its backfill may have gone on since.
-func (s *simulation) inheritClaim(configuration *topology.Configuration, member *topology.Member, change topology.Change) {
+func (s *simulation) inheritClaim(configuration *topology.View, member *topology.Member, change topology.Change) {
 	if h := s.hostsByAddress[member.Address]; member.History != nil && !change.AllowHistoryLoss {
 		had := s.getCopy(h).Intersect(ids.NewRangeSet(s.operations[change.Request].disks.stored[h].log...)).Subtract(ids.NewSuffix(ids.Point{Position: h.removalRequestedAt.saved}))
 		s.ledger.inherited = append(s.ledger.inherited, inheritedClaim{listClaims(configuration, member)[1], member.Name, had})
@@ -159,7 +159,7 @@ func (s *simulation) inheritClaim(configuration *topology.Configuration, member 
 }
 
 // checkLastCopies runs when a holder that has had is no part of next. It returns the log that no other holder has.
-func (s *simulation) checkLastCopies(holder string, had ids.RangeSet, next *topology.Configuration, isLossAllowed bool) ids.RangeSet {
+func (s *simulation) checkLastCopies(holder string, had ids.RangeSet, next *topology.View, isLossAllowed bool) ids.RangeSet {
 	gone := s.selectGone(had, next)
 	var covered ids.RangeSet
 	for _, member := range next.Members {
@@ -189,7 +189,7 @@ func hasLostOwnWindow(member topology.Member) bool {
 
 // checkCopyCount requires that a reachable member leaves the policy's window with sync_standbys + 1
 // copies, or one on each reachable member if those are fewer.
-func (s *simulation) checkCopyCount(leaving *host, next *topology.Configuration) {
+func (s *simulation) checkCopyCount(leaving *host, next *topology.View) {
 	if !leaving.isReachableSince(leaving.removalRequestedAt.at - minReachableAge) {
 		return
 	}
@@ -256,7 +256,7 @@ func (h *host) isDisturbed() bool {
 }
 
 // checkRecordedLoss requires that what the primary records as lost is lost, and for a cause.
-func (s *simulation) checkRecordedLoss(previous *topology.Configuration, change topology.Change) {
+func (s *simulation) checkRecordedLoss(previous *topology.View, change topology.Change) {
 	recorded := s.selectFollowed(change.Lost)
 	if kept := s.findRecords(recorded.Subtract(s.ledger.gone).Subtract(s.selectGone(recorded, previous))); kept != nil {
 		s.fail(checkCopies, "%+v is recorded as lost, and a holder has it", kept.Start)

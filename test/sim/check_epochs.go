@@ -13,17 +13,17 @@ import (
 
 // epoch is a committed configuration, as first seen on any witness.
 type epoch struct {
-	configuration *topology.Configuration
+	configuration *topology.View
 	encoded       []byte
 	change        topology.Change
 	committedAt   time.Duration
 }
 
-func (s *simulation) getNewest() *topology.Configuration {
+func (s *simulation) getNewest() *topology.View {
 	return s.epochs[len(s.epochs)-1].configuration
 }
 
-func (s *simulation) getConfiguration(number ids.Epoch) *topology.Configuration {
+func (s *simulation) getConfiguration(number ids.Epoch) *topology.View {
 	return s.listEpochsFrom(number)[0].configuration
 }
 
@@ -41,8 +41,8 @@ func (s *simulation) getMemberHost(id ids.MemberID) *host {
 	return s.hostsByAddress[s.getNewest().FindMember(id).Address]
 }
 
-func encodeConfiguration(configuration *topology.Configuration) []byte {
-	encoded, err := json.Marshal(configuration)
+func encodeConfiguration(configuration *topology.View) []byte {
+	encoded, err := json.Marshal([]any{configuration.Cluster, configuration.Configuration})
 	if err != nil {
 		panic(err)
 	}
@@ -65,7 +65,7 @@ func (w *witnessShell) checkState() {
 }
 
 // checkConfiguration requires that there is one configuration for each epoch.
-func (s *simulation) checkConfiguration(holder *process, actual *topology.Configuration) {
+func (s *simulation) checkConfiguration(holder *process, actual *topology.View) {
 	if actual.Epoch > s.getNewest().Epoch {
 		s.fail(checkEpochs, "%s holds epoch %d, which no witness has committed", holder.boot, actual.Epoch)
 	}
@@ -127,7 +127,7 @@ func (s *simulation) recordOverride(change topology.Change) {
 	}
 }
 
-func (s *simulation) checkMembers(previous, next *topology.Configuration, change topology.Change) {
+func (s *simulation) checkMembers(previous, next *topology.View, change topology.Change) {
 	isAdmission := change.Kind == topology.KindAddStandby || change.Kind == topology.KindResyncStandby
 	for _, member := range next.Members {
 		if previous.FindMember(member.ID) == nil && (!isAdmission || uint64(member.ID) < previous.NextID || member.State != topology.StateJoining) {
@@ -149,7 +149,7 @@ func (s *simulation) checkMembers(previous, next *topology.Configuration, change
 
 // checkAppointment recounts the votes, and compares each with what its witness
 // could have known.
-func (s *simulation) checkAppointment(previous *epoch, next *topology.Configuration, change topology.Change) {
+func (s *simulation) checkAppointment(previous *epoch, next *topology.View, change topology.Change) {
 	before := previous.configuration
 	skipsLostEpochs := len(change.Unreported) > 0 && next.ForcedTerm == next.Term && next.Epoch > before.Epoch+1
 	if (next.Term == before.Term || skipsLostEpochs) && next.Primary() == before.Primary() {
@@ -205,8 +205,8 @@ func (w *witnessShell) observeProbe(probe *wire.Probe) {
 
 func (w *witnessShell) observeProbeReply(reply *wire.ProbeReply) {
 	isCurrent := reply.Nonce.Boot == w.boot && w.probes.term != 0 && reply.Nonce.Count >= w.probes.firstCount
-	if isCurrent && reply.Report.Process.Boot == w.configuration.Primary().Boot {
-		w.probes.answeredAt, w.probes.isUnhealthy = w.readClock(), !reply.Report.Healthy
+	if reported := reply.FindReport(ids.DefaultLog); isCurrent && reported.Report.Process.IsSameOpening(w.configuration.Primary()) {
+		w.probes.answeredAt, w.probes.isUnhealthy = w.readClock(), !reported.Report.Healthy
 	}
 }
 
@@ -214,7 +214,7 @@ func (w *witnessShell) observeProbeReply(reply *wire.ProbeReply) {
 // primary that is still running.
 func (w *witnessShell) observeSilence() {
 	if current := w.configuration; current != nil && w.probes.term == current.Term && current.Term != 0 &&
-		(w.probes.isUnhealthy || w.readClock().Sub(w.probes.answeredAt) >= current.Policy.FailureTimeout) {
+		(w.probes.isUnhealthy || w.readClock().Sub(w.probes.answeredAt) >= current.FailureTimeout) {
 		w.host.doubtedEpoch = max(w.host.doubtedEpoch, current.Epoch)
 	}
 }

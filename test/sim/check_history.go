@@ -69,7 +69,7 @@ func (s *simulation) isInWindow(b *batch, window topology.HistoryWindow, when mo
 }
 
 // getOwnTrimOffset returns the trim that applies to the own window of member, which it must have.
-func getOwnTrimOffset(configuration *topology.Configuration, member *topology.Member) ids.Offset {
+func getOwnTrimOffset(configuration *topology.View, member *topology.Member) ids.Offset {
 	if member.History.UntilTrim {
 		return configuration.TrimOffset
 	}
@@ -78,7 +78,7 @@ func getOwnTrimOffset(configuration *topology.Configuration, member *topology.Me
 
 // findLastCopy returns a saved batch of records that a window of the member name
 // covers, and that no other member of configuration stored in survey.
-func (s *simulation) findLastCopy(configuration *topology.Configuration, name string, survey diskSurvey) *batch {
+func (s *simulation) findLastCopy(configuration *topology.View, name string, survey diskSurvey) *batch {
 	subject, t := configuration.FindMemberByName(name), s.getNewestTimeline()
 	if subject == nil || subject.Retiring { // The request to retire ended its window.
 		return nil
@@ -98,14 +98,14 @@ func (s *simulation) findLastCopy(configuration *topology.Configuration, name st
 }
 
 // isCovered reports whether the policy's window or the member's own covers b.
-func (s *simulation) isCovered(configuration *topology.Configuration, member *topology.Member, b *batch, when moment) bool {
+func (s *simulation) isCovered(configuration *topology.View, member *topology.Member, b *batch, when moment) bool {
 	return s.isInWindow(b, configuration.Policy.History, when, configuration.TrimOffset) ||
 		member.History != nil && s.isInWindow(b, *member.History, when, getOwnTrimOffset(configuration, member))
 }
 
 // checkShorterWindow runs when a change of a member is committed. The disks are
 // those of the time of the request, and the members those of the commit.
-func (s *simulation) checkShorterWindow(previous, next *topology.Configuration, change topology.Change) {
+func (s *simulation) checkShorterWindow(previous, next *topology.View, change topology.Change) {
 	survey := s.operations[change.Request].disks
 	s.checkHiddenRecords(previous, next, change)
 	last := s.findLastCopy(previous, change.Name, survey)
@@ -128,7 +128,7 @@ func (s *simulation) checkShorterWindow(previous, next *topology.Configuration, 
 
 // checkHiddenRecords requires a permission for ending the only window that outlasts a trim. Other
 // members may store its records, in the segment of the trim offset, but they do not serve those.
-func (s *simulation) checkHiddenRecords(previous, next *topology.Configuration, change topology.Change) {
+func (s *simulation) checkHiddenRecords(previous, next *topology.View, change topology.Change) {
 	outlastsTrim := func(member topology.Member) bool { return member.History != nil && !member.History.UntilTrim }
 	subject, survey := previous.FindMemberByName(change.Name), s.operations[change.Request].disks
 	if change.AllowHistoryLoss || previous.TrimOffset == previous.ForcedTrimOffset || subject.Retiring ||

@@ -111,7 +111,7 @@ func (s *simulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
 }
 
 // checkDroppedHold accepts the reasons that promise 9 states to give up on a member whose disk is intact.
-func (s *simulation) checkDroppedHold(previous *topology.Configuration, change topology.Change) {
+func (s *simulation) checkDroppedHold(previous *topology.View, change topology.Change) {
 	member := previous.FindMemberByName(change.Name)
 	isLimited := previous.Policy.MaxHoldBytes > 0 && strings.Contains(change.Reason, "max_hold_bytes")
 	isFilling := s.hasSmallDisk && strings.Contains(change.Reason, "fill")

@@ -20,7 +20,7 @@ type nodeObservation struct {
 	first                 ids.Position
 	stored                storedLog
 	tip, durable, saved   *batch
-	configuration         *topology.Configuration
+	configuration         *topology.View
 	epochAtStart          ids.Epoch
 	quarantineCount       int
 	isReadable, isPrimary bool
@@ -116,7 +116,7 @@ func (n *nodeShell) checkState() {
 }
 
 func (n *nodeShell) observeConfiguration(isPrimary bool) {
-	s, current := n.sim, n.core.GetConfiguration()
+	s, current := n.sim, n.core.GetView()
 	if current == n.configuration && isPrimary == n.isPrimary {
 		return
 	}
@@ -257,7 +257,7 @@ func (n *nodeShell) checkShipTarget(end *linkEnd) {
 	}
 }
 
-func (p *process) isInCommitSet(configuration *topology.Configuration) bool {
+func (p *process) isInCommitSet(configuration *topology.View) bool {
 	return slices.ContainsFunc(configuration.CommitSet, func(entry topology.Process) bool { return entry.Boot == p.boot })
 }
 

@@ -253,7 +253,7 @@ func (p *process) interceptDiskCall(operation vfs.Operation, path string) error 
 func (p *process) isExplainedByDisk(err error) bool {
 	isStarting := p.shell == nil
 	if errors.Is(err, wal.ErrDamaged) && !isStarting && !p.hasSeenIOError {
-		return p.host.disk.hasRegressed && p.isInCommitSet(p.host.getNode().core.GetConfiguration()) // It must give up its boot ID before its log.
+		return p.host.disk.hasRegressed && p.isInCommitSet(p.host.getNode().core.GetView()) // It must give up its boot ID before its log.
 	}
 	return p.hasSeenIOError || isNoSpace(err) && isStarting && p.host.disk.isOvercommitted
 }

@@ -24,13 +24,15 @@ func TestIsolatedNodeIgnoresAWitnessThatWasNeverAdded(t *testing.T) {
 		c.n6.startProcess()
 		c.runFor(3 * topology.IsolationTimeout)
 
-		polled.Configuration = new(*c.getNewest())
-		polled.Configuration.Epoch += 100
+		later := *c.getNewest()
+		later.Epoch += 100
+		records := wire.NewAnnounce(&later)
+		polled.Cluster, polled.Logs = records.Cluster, records.Logs
 		sender := c.witnesses[0].getPeer()
 		sender.Name = "spare"
 		node := c.n6.getNode()
 		node.core.HandleControl(node.readClock(), sender, &wire.Control{Announce: &polled})
-		c.require(node.core.GetConfiguration().Epoch < polled.Configuration.Epoch, "the node adopted the epoch of a non-member")
+		c.require(node.core.GetConfiguration().Epoch < later.Epoch, "the node adopted the epoch of a non-member")
 		heal()
 	})
 }

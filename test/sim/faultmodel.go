@@ -33,7 +33,7 @@ func (h *host) hasUnrepairedFault() bool {
 
 // recordDemotion runs when a witness that lost its disk becomes a learner. It may have returned with
 // an old disk since that was proposed, and so have counted as intact when another lost its disk.
-func (s *simulation) recordDemotion(next *topology.Configuration) {
+func (s *simulation) recordDemotion(next *topology.View) {
 	regressed := selectElements(next.Witnesses, func(witness topology.Witness) bool {
 		return !witness.Learner && s.hostsByAddress[witness.Address].disk.hasRegressed
 	})

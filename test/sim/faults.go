@@ -192,7 +192,7 @@ func (s *simulation) isolatePrimary() {
 	primary := s.getPrimaryHost()
 	side := selectElements(s.hosts, func(h *host) bool { return h == primary || h.kind != kindWitness && s.drawChance(0.3) })
 	others := selectElements(s.listOthers(side...), func(h *host) bool { return h.kind != kindClient })
-	duration := s.getNewest().Policy.FailureTimeout + s.drawDuration(0, 2*time.Second)
+	duration := s.getNewest().FailureTimeout + s.drawDuration(0, 2*time.Second)
 	s.scheduleUndoAfter(duration, s.partitionHosts(side, others))
 }
 
@@ -340,7 +340,7 @@ func (s *simulation) injectBitFlip() {
 // loseSite takes the primary's site away, and has an operator force a failover.
 func (s *simulation) loseSite() {
 	faultTargets := selectElements(s.listSite(s.getPrimaryHost().site), func(h *host) bool { return h.kind == kindNode || s.drawChance(0.3) })
-	duration := s.getNewest().Policy.FailureTimeout + s.drawDuration(0, 4*time.Second)
+	duration := s.getNewest().FailureTimeout + s.drawDuration(0, 4*time.Second)
 	if s.drawChance(0.5) {
 		s.scheduleUndoAfter(duration, s.partitionHosts(faultTargets, selectElements(s.listOthers(faultTargets...), func(h *host) bool { return h.kind != kindClient })))
 	} else {

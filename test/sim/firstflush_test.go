@@ -14,7 +14,7 @@ func TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne(t *testing.T) {
 			chosen := newReferenceParameters()
 			useSteadyLoad(&chosen)
 			useLargeSegments(&chosen)
-			chosen.nodeSites, chosen.policy.SyncStandbys, chosen.policy.FailureTimeout = []int{0, 0}, 1, 5*time.Second
+			chosen.nodeSites, chosen.policy.SyncStandbys, chosen.failureTimeout = []int{0, 0}, 1, 5*time.Second
 			c.startCluster(chosen)
 			nodes := c.listHosts(kindNode)
 			primary, standby := nodes[0], nodes[1]

@@ -27,30 +27,30 @@ func (s *simulation) forgeConfigurations() {
 }
 
 // getConfiguration returns what the running process has applied, or nil.
-func (h *host) getConfiguration() *topology.Configuration {
+func (h *host) getConfiguration() *topology.View {
 	if n := h.getNode(); n != nil {
-		return n.core.GetConfiguration()
+		return n.core.GetView()
 	} else if w := h.getWitness(); w != nil {
 		return w.core.GetConfiguration()
 	}
 	return nil
 }
 
-func (s *simulation) isRemovedSince(h *host, known *topology.Configuration) bool {
+func (s *simulation) isRemovedSince(h *host, known *topology.View) bool {
 	return known.WasRemoved(h.Name) && !slices.ContainsFunc(s.listEpochsFrom(known.Epoch), func(later *epoch) bool {
 		return later.configuration.HasProcess(h.Name, h.kind == kindWitness)
 	})
 }
 
-func (s *simulation) offerForgery(forger, target *host, known *topology.Configuration) {
+func (s *simulation) offerForgery(forger, target *host, known *topology.View) {
 	s.count("removed process forged a configuration")
 	forged := *known
 	forged.Epoch = forgedNumber
 	now, peer := target.process.readClock(), wire.Peer{Endpoint: forger.Endpoint, IsWitness: forger.kind == kindWitness}
-	announce := &wire.Announce{Configuration: &forged}
+	announce := wire.NewAnnounce(&forged)
 	if n := target.getNode(); n != nil {
 		n.core.HandleControl(now, peer, &wire.Control{Announce: announce})
-		for _, message := range []wire.Message{announce, &wire.Attach{Configuration: &forged}} {
+		for _, message := range []wire.Message{announce, &wire.Attach{Configuration: &forged.Configuration, Cluster: &forged.Cluster}} {
 			if forger.kind == kindNode {
 				n.core.HandleMessage(now, n.acceptDeadLink(forger.Name), message)
 			}
@@ -65,7 +65,7 @@ func (s *simulation) offerForgery(forger, target *host, known *topology.Configur
 	}
 }
 
-func forgeSnapshot(forged *topology.Configuration, recipient uint64) *wire.Control {
+func forgeSnapshot(forged *topology.View, recipient uint64) *wire.Control {
 	number := new(uint64(forgedNumber))
 	state, _ := json.Marshal(map[string]any{"configuration": forged})
 	encoded, _ := proto.Marshal(&raftpb.Message{

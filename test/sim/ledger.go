@@ -47,12 +47,12 @@ type inheritedClaim struct {
 	ranges ids.RangeSet
 }
 
-func getPolicyClaim(configuration *topology.Configuration) claim {
+func getPolicyClaim(configuration *topology.View) claim {
 	return claim{configuration.Policy.History, configuration.TrimOffset}
 }
 
 // listClaims returns nil if member is nil.
-func listClaims(configuration *topology.Configuration, member *topology.Member) []claim {
+func listClaims(configuration *topology.View, member *topology.Member) []claim {
 	switch {
 	case member == nil:
 		return nil
@@ -63,7 +63,7 @@ func listClaims(configuration *topology.Configuration, member *topology.Member) 
 	}
 }
 
-func listAllClaims(configuration *topology.Configuration) (claims []claim) {
+func listAllClaims(configuration *topology.View) (claims []claim) {
 	for index := range configuration.Members {
 		claims = append(claims, listClaims(configuration, &configuration.Members[index])...)
 	}
@@ -94,14 +94,14 @@ func (s *simulation) selectCoveredSince(set ids.RangeSet, h *host, since ids.Epo
 }
 
 // findMemberAt returns nil if h is not a member.
-func findMemberAt(configuration *topology.Configuration, h *host) *topology.Member {
+func findMemberAt(configuration *topology.View, h *host) *topology.Member {
 	if member := configuration.FindMemberByName(h.Name); member != nil && member.Address == h.Address {
 		return member
 	}
 	return nil
 }
 
-func (s *simulation) listMemberHosts(configuration *topology.Configuration) (hosts []*host) {
+func (s *simulation) listMemberHosts(configuration *topology.View) (hosts []*host) {
 	for _, member := range configuration.Members {
 		hosts = append(hosts, s.hostsByAddress[member.Address])
 	}
@@ -175,7 +175,7 @@ func (s *simulation) findSegmentRange(path string) ids.RangeSet {
 }
 
 // getArchivedCopy returns the saved log that the store has intact, if configuration has an archive.
-func (s *simulation) getArchivedCopy(configuration *topology.Configuration) ids.RangeSet {
+func (s *simulation) getArchivedCopy(configuration *topology.View) ids.RangeSet {
 	if configuration.Policy.Archive.URL == "" {
 		return nil
 	}
@@ -189,7 +189,7 @@ func (s *simulation) getArchivedCopy(configuration *topology.Configuration) ids.
 }
 
 // selectGone returns the part of set that no holder of configuration has.
-func (s *simulation) selectGone(set ids.RangeSet, configuration *topology.Configuration) ids.RangeSet {
+func (s *simulation) selectGone(set ids.RangeSet, configuration *topology.View) ids.RangeSet {
 	for _, h := range s.listMemberHosts(configuration) {
 		if len(set) > 0 {
 			set = set.Subtract(s.getCopy(h))
@@ -235,7 +235,7 @@ func (s *simulation) recordDestruction(h *host, destroyed ids.RangeSet) {
 }
 
 // recordLoss runs when gone has lost its last copy for a valid cause.
-func (s *simulation) recordLoss(gone ids.RangeSet, configuration *topology.Configuration) {
+func (s *simulation) recordLoss(gone ids.RangeSet, configuration *topology.View) {
 	s.ledger.gone = s.ledger.gone.Union(gone)
 	if covered := s.selectCovered(gone, listAllClaims(configuration)...); s.findRecords(covered) != nil {
 		s.count("covered log lost its last copy")
@@ -250,7 +250,7 @@ func (s *simulation) recordLoss(gone ids.RangeSet, configuration *topology.Confi
 }
 
 // updateLedger runs when change has made next the newest configuration.
-func (s *simulation) updateLedger(previous, next *topology.Configuration, change topology.Change) {
+func (s *simulation) updateLedger(previous, next *topology.View, change topology.Change) {
 	l := &s.ledger
 	maps.DeleteFunc(l.lost, func(window topology.HistoryWindow, _ ids.RangeSet) bool {
 		return !slices.ContainsFunc(listAllClaims(next), func(c claim) bool { return c.window == window })

@@ -60,6 +60,8 @@ func startNode(p *process) error {
 		Boot:               p.boot,
 		Disk:               identities.GetDiskID(),
 		Identity:           identity,
+		Incarnation:        ids.Incarnation(p.host.startCount), // Not 0, so that code which drops it fails.
+		Cluster:            identity.ClusterRecord,
 		Witnesses:          p.host.getSeeds(),
 		Log:                log,
 		SavedPointInterval: s.stateStorageInterval,
@@ -142,9 +144,11 @@ func (n *nodeShell) handleReady() {
 	}
 	n.scheduleBandwidth(ready)
 	for _, control := range ready.Controls {
-		if change := control.Message.Propose; change != nil && change.Kind == topology.KindSetCommitSet {
-			n.sim.recordProposal(change)
-			n.proposalEpoch = change.IfEpoch
+		for _, change := range control.Message.Propose {
+			if change.Kind == topology.KindSetCommitSet {
+				n.sim.recordProposal(&change)
+				n.proposalEpoch = change.IfEpoch
+			}
 		}
 		n.sendControl(control.To, control.Message)
 	}

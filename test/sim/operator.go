@@ -290,7 +290,7 @@ func (s *simulation) removeWitness() {
 func (s *simulation) overrideFailover(kind topology.Kind) {
 	term := s.getNewest().Term
 	for attempt := range 4 {
-		s.schedule(time.Duration(attempt)*s.getNewest().Policy.FailureTimeout/2, func() {
+		s.schedule(time.Duration(attempt)*s.getNewest().FailureTimeout/2, func() {
 			if s.getNewest().Term == term && !s.isHealed {
 				s.submitAnywhere(topology.Change{Kind: kind})
 			}

@@ -19,6 +19,7 @@ type parameters struct {
 	// ineligibleCount is how many of the last nodes are not sync_eligible.
 	ineligibleCount int
 	policy          topology.Policy
+	failureTimeout  time.Duration
 	// ownWindows holds the history windows of the last nodes.
 	ownWindows []topology.HistoryWindow
 
@@ -65,7 +66,7 @@ func newReferenceParameters() parameters {
 	policy := topology.NewPolicy(topology.HistoryWindow{Bytes: 8 << 10})
 	policy.SegmentBytes = 4 << 10
 	return parameters{
-		nodeSites: []int{0, 0, 0, 1, 1, 2}, witnessSites: []int{0, 0, 1, 1, 2}, siteCount: 3, policy: policy,
+		nodeSites: []int{0, 0, 0, 1, 1, 2}, witnessSites: []int{0, 0, 1, 1, 2}, siteCount: 3, policy: policy, failureTimeout: topology.DefaultFailureTimeout,
 		stripeBytes: 16 << 10, journalBytes: 128 << 10, creditBytes: replication.DefaultCreditBytes, cacheBytes: 16 << 10, reserveBytes: 256 << 10, diskBytes: vfs.DefaultMemoryCapacity,
 		stateStorageInterval: time.Second, scrubInterval: time.Hour,
 		localLatency: 100 * time.Microsecond, remoteLatency: 10 * time.Millisecond,
@@ -131,7 +132,7 @@ func (p *parameters) drawTopology(s randomStream) {
 		p.witnessSites = append(p.witnessSites, (index+1)%p.siteCount)
 	}
 	p.policy.SyncTimeout = drawElement(random, 200*time.Millisecond, 500*time.Millisecond)
-	p.policy.FailureTimeout = drawElement(random, 300*time.Millisecond, 300*time.Millisecond, time.Second, 2*time.Second)
+	p.failureTimeout = drawElement(random, 300*time.Millisecond, 300*time.Millisecond, time.Second, 2*time.Second)
 	p.policy.SegmentBytes = drawElement[int64](random, 1<<10, 1<<10, 4<<10, 16<<10, 1<<20)
 	p.policy.MaxHoldBytes = drawElement[int64](random, 0, 0, 0, 2<<10, 8<<10, 32<<10)
 	p.policy.History = drawElement(random, []topology.HistoryWindow{

@@ -31,7 +31,7 @@ func measurePause(inject func(*scenario)) func(*scenario) float64 {
 		c.runFor(2 * time.Second) // The writers connect to the successor.
 		normal, since := c.measureLatency(time.Second, 0.5), c.now
 		inject(c)
-		c.runFor(c.policy.FailureTimeout + time.Second)
+		c.runFor(c.failureTimeout + time.Second)
 		return 1000 * (c.measureWorstPause(since-normal) - normal).Seconds()
 	}
 }

@@ -139,7 +139,7 @@ func TestDelayedQueryOfAnEmptyWitnessTakesNoVoteFromItsSuccessor(t *testing.T) {
 func TestStandbyThatIsAppointedDuringADiscardFinishesItFirst(t *testing.T) {
 	configure := func(p *parameters) {
 		forbidRemoteSync(p) // A replacement for the second successor would be appointed in its place.
-		p.policy.FailureTimeout = 10 * time.Second
+		p.failureTimeout = 10 * time.Second
 	}
 	runScenario(t, configure, func(c *scenario) {
 		heal, node := c.cutRoutes([]*host{c.n1}, []*host{c.sync1}), c.sync2.getNode()

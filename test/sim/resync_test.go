@@ -284,7 +284,7 @@ func TestStandbyContinuesADetachedLogThatEndsInTheLastSegmentOfANewPrimary(t *te
 }
 
 func TestStandbyThatIsAppointedWhileItDetachesLeadsWithItsWholeLog(t *testing.T) {
-	runScenario(t, func(p *parameters) { giveLongWindow(p); p.policy.FailureTimeout = 15 * time.Second }, func(c *scenario) {
+	runScenario(t, func(p *parameters) { giveLongWindow(p); p.failureTimeout = 15 * time.Second }, func(c *scenario) {
 		c.writeHistory(64 << 10)
 		c.n6.killProcess()
 		c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})

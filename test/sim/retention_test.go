@@ -74,8 +74,8 @@ func TestEachHoldSurvivesAChangeOfPrimary(t *testing.T) {
 func TestJoiningStandbyIsNotChargedForAnotherHold(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
 		c.delayControl = func(_ route, message *wire.Control) time.Duration {
-			if message.Propose != nil && message.Propose.Kind == topology.KindDropHold {
-				c.require(message.Propose.Name == c.n4.Name, "the primary proposes to drop the hold of %s", message.Propose.Name)
+			for _, change := range message.Propose {
+				c.require(change.Kind != topology.KindDropHold || change.Name == c.n4.Name, "the primary proposes to drop the hold of %s", change.Name)
 			}
 			return 0
 		}

@@ -168,7 +168,7 @@ func (c *scenario) addStandby(h *host) {
 // delayProposals holds back the primary's proposals of one kind until a time.
 func (c *scenario) delayProposals(kind topology.Kind, until time.Duration) {
 	c.delayControl = func(_ route, message *wire.Control) time.Duration {
-		if message.Propose != nil && message.Propose.Kind == kind {
+		if slices.ContainsFunc(message.Propose, func(change topology.Change) bool { return change.Kind == kind }) {
 			return max(0, until-c.now)
 		}
 		return 0

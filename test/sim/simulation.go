@@ -51,7 +51,7 @@ type simulation struct {
 	batches               map[batchKey]*batch
 	timelines             []*timeline
 	epochs                []*epoch
-	checkedConfigurations map[*topology.Configuration]bool
+	checkedConfigurations map[*topology.View]bool
 	calls                 []*call
 	lastSavedCall         *call
 	operations            map[ids.RequestID]*operation
@@ -77,7 +77,7 @@ func newSimulation(seed uint64, output tracer) *simulation {
 		hostsByAddress:        map[string]*host{},
 		nodesByBoot:           map[ids.BootID]*nodeShell{},
 		batches:               map[batchKey]*batch{},
-		checkedConfigurations: map[*topology.Configuration]bool{},
+		checkedConfigurations: map[*topology.View]bool{},
 		operations:            map[ids.RequestID]*operation{},
 	}
 }
@@ -131,6 +131,7 @@ func (s *simulation) startCluster(chosen parameters) {
 	if err != nil {
 		panic(err)
 	}
+	genesis.FailureTimeout = s.failureTimeout
 	s.epochs = []*epoch{{configuration: genesis, encoded: encodeConfiguration(genesis)}}
 	s.startTimeline(0)
 	for _, h := range s.listHosts(kindWitness) {

@@ -10,7 +10,7 @@ func TestChangesOfAsyncStandbysDeposeNoPrimaryWhoseFlushesAreSlow(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, nil, func(c *scenario) {
 				term, slow := c.getNewest().Term, c.listHosts(kindNode)[:slowCount]
-				applyToEach(slow, func(h *host) { h.disk.extraSyncLatency = c.policy.FailureTimeout * 9 / 10 })
+				applyToEach(slow, func(h *host) { h.disk.extraSyncLatency = c.failureTimeout * 9 / 10 })
 				c.runFor(5 * time.Second)
 				c.removeStandby(c.n6)
 				c.runFor(10 * time.Second)
@@ -22,7 +22,7 @@ func TestChangesOfAsyncStandbysDeposeNoPrimaryWhoseFlushesAreSlow(t *testing.T) 
 
 				applyToEach(slow, func(h *host) { h.disk.extraSyncLatency = 0 })
 				c.waitForWrites()
-				c.n1.disk.hungUntil = c.now + 2*c.policy.FailureTimeout
+				c.n1.disk.hungUntil = c.now + 2*c.failureTimeout
 				c.waitForNewTerm()
 			})
 		})

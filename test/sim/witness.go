@@ -16,7 +16,7 @@ type witnessShell struct {
 	*process
 	core *witness.Core
 	// configuration is the last one that was checked.
-	configuration *topology.Configuration
+	configuration *topology.View
 	probes        probeObservation
 }
 

@@ -183,7 +183,7 @@ func TestWitnessFromWhenItWasTheOnlyVoterAsksTheLaterOnes(t *testing.T) {
 }
 
 func TestVotersChangeOnlyOnceTheNodesHaveStoredThem(t *testing.T) {
-	runScenario(t, func(p *parameters) { p.witnessSites, p.policy.FailureTimeout = []int{0}, time.Minute }, func(c *scenario) {
+	runScenario(t, func(p *parameters) { p.witnessSites, p.failureTimeout = []int{0}, time.Minute }, func(c *scenario) {
 		added := []*host{c.addHost(kindWitness, "w2", 0), c.addHost(kindWitness, "w3", 0)}
 		heal := c.partitionHosts(c.listHosts(kindWitness), c.listHosts(kindNode))
 		for _, h := range added {
@@ -204,7 +204,7 @@ func TestVotersChangeOnlyOnceTheNodesHaveStoredThem(t *testing.T) {
 
 // Of two voters, one applies its own removal and then loses its disk. The other has that entry, but not its commit.
 func TestLastVoterContinuesWithoutTheWitnessThatAppliedItsOwnRemoval(t *testing.T) {
-	runScenario(t, func(p *parameters) { p.witnessSites, p.policy.FailureTimeout = []int{0, 1}, time.Minute }, func(c *scenario) {
+	runScenario(t, func(p *parameters) { p.witnessSites, p.failureTimeout = []int{0, 1}, time.Minute }, func(c *scenario) {
 		remaining := c.waitForWitnessLeader(c.witnesses...)
 		removed, epoch := c.listOtherWitnesses(remaining)[0], c.getNewest().Epoch
 		removal := c.submitChange(remaining, topology.Change{Kind: topology.KindRemoveWitness, Name: removed.Name})

@@ -29,7 +29,7 @@ type episode struct {
 	resetTimeout func()
 	random       *rand.Rand
 	// configuration is the one at the start of the episode.
-	configuration *topology.Configuration
+	configuration *topology.View
 	// The disks that were replaced so far, which the fault model limits.
 	lostNodeDisks, lostWitnessDisks int
 	changes                         sync.WaitGroup
@@ -68,9 +68,9 @@ func (e *episode) overlapFaults(ctx context.Context) error {
 // pickDelay favors the moments at which the cluster reacts: at once, and around
 // each of its timeouts.
 func (e *episode) pickDelay() time.Duration {
-	policy := e.configuration.Policy
+	syncTimeout, failureTimeout := e.configuration.Policy.SyncTimeout, e.configuration.FailureTimeout
 	base := pickElement(e.random, []time.Duration{
-		0, 30 * time.Millisecond, policy.SyncTimeout, policy.FailureTimeout, policy.FailureTimeout, 2 * policy.FailureTimeout,
+		0, 30 * time.Millisecond, syncTimeout, failureTimeout, failureTimeout, 2 * failureTimeout,
 	})
 	return time.Duration(float64(base) * (0.8 + 0.5*e.random.Float64()))
 }

@@ -30,7 +30,7 @@ const (
 type observer struct {
 	admin   *admin.Client
 	checker *history.Checker
-	initial *topology.Configuration
+	initial *topology.View
 
 	mutex sync.Mutex
 	// addresses has every process that any configuration named, removed or not.
@@ -39,7 +39,7 @@ type observer struct {
 	haltedSince                     map[string]time.Time
 }
 
-func newObserver(client *admin.Client, checker *history.Checker, initial *topology.Configuration) *observer {
+func newObserver(client *admin.Client, checker *history.Checker, initial *topology.View) *observer {
 	o := &observer{
 		admin: client, checker: checker, initial: initial, nodeAddresses: map[string]string{}, witnessAddresses: map[string]string{},
 		digests: map[ids.Epoch][sha256.Size]byte{}, haltedSince: map[string]time.Time{},
@@ -86,7 +86,7 @@ func (o *observer) listHaltedSince(moment time.Time) (names []string) {
 }
 
 // recordConfiguration checks that every source has the same one for its epoch.
-func (o *observer) recordConfiguration(source string, configuration *topology.Configuration) {
+func (o *observer) recordConfiguration(source string, configuration *topology.View) {
 	encoded, err := json.Marshal(configuration)
 	digest := sha256.Sum256(encoded)
 	o.admin.LearnConfiguration(configuration)

@@ -130,7 +130,7 @@ func StartSession(ctx context.Context, options Options) (*Session, error) {
 	return s, nil
 }
 
-func (s *Session) connect(ctx context.Context) (*topology.Configuration, error) {
+func (s *Session) connect(ctx context.Context) (*topology.View, error) {
 	var err error
 	if s.admin, err = admin.OpenClient(s.options.ContextPath); err != nil {
 		return nil, err

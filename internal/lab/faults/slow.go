@@ -24,7 +24,7 @@ const (
 // makes a flush or a probe outlast failure_timeout, so none justifies a failover.
 func (e *episode) pickLimits() devcluster.Limits {
 	return pickElement(e.random, []devcluster.Limits{
-		{FlushDelay: 20*time.Millisecond + time.Duration(e.random.Int64N(int64(e.configuration.Policy.FailureTimeout/5)))},
+		{FlushDelay: 20*time.Millisecond + time.Duration(e.random.Int64N(int64(e.configuration.FailureTimeout/5)))},
 		{DiskBytesPerSecond: 50e6 + e.random.Int64N(50e6)},
 		{EgressBytesPerSecond: 20e6 + e.random.Int64N(50e6)},
 	})

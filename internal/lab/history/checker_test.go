@@ -16,7 +16,7 @@ import (
 // the async standby d, with the IDs 1 to 4.
 type script struct {
 	*Checker
-	configuration *topology.Configuration
+	configuration *topology.View
 }
 
 type sentAppend struct {
@@ -30,7 +30,7 @@ func newScript(t testing.TB) *script {
 	if err != nil {
 		t.Fatal(err)
 	}
-	configuration := &topology.Configuration{Epoch: 2, Term: 2, NextID: 9, Policy: topology.Policy{SyncStandbys: 2}}
+	configuration := &topology.View{Configuration: topology.Configuration{Epoch: 2, Term: 2, NextID: 9, Policy: topology.Policy{SyncStandbys: 2}}}
 	for index, name := range []string{"a", "b", "c", "d"} {
 		member := topology.Member{ID: ids.MemberID(index + 1), Name: name, State: topology.StateActive}
 		configuration.Members = append(configuration.Members, member)
@@ -63,7 +63,7 @@ func (s *script) saveAppend() sentAppend {
 	return sent
 }
 
-func (s *script) commitChange(change topology.Change, update func(*topology.Configuration)) {
+func (s *script) commitChange(change topology.Change, update func(*topology.View)) {
 	next := *s.configuration
 	next.Epoch++
 	next.Members, next.CommitSet = slices.Clone(next.Members), slices.Clone(next.CommitSet)
@@ -74,7 +74,7 @@ func (s *script) commitChange(change topology.Change, update func(*topology.Conf
 }
 
 func (s *script) startTerm(change topology.Change, successor ids.MemberID) {
-	s.commitChange(change, func(c *topology.Configuration) {
+	s.commitChange(change, func(c *topology.View) {
 		c.Term = ids.Term(c.Epoch)
 		c.CommitSet[0], c.CommitSet[1] = topology.Process{Member: successor, Boot: "boot"}, c.CommitSet[0]
 	})
@@ -85,14 +85,14 @@ func (s *script) failOver(successor ids.MemberID, votes ...topology.Vote) {
 }
 
 func (s *script) removeAsyncStandby() {
-	s.commitChange(topology.Change{Kind: topology.KindRemoveStandby}, func(c *topology.Configuration) {
+	s.commitChange(topology.Change{Kind: topology.KindRemoveStandby}, func(c *topology.View) {
 		c.Tombstones = []topology.Tombstone{{Member: c.Members[3], Removed: c.Epoch}}
 		c.Members = c.Members[:3]
 	})
 }
 
 func (s *script) dropHold() {
-	s.commitChange(topology.Change{Kind: topology.KindDropHold}, func(c *topology.Configuration) {
+	s.commitChange(topology.Change{Kind: topology.KindDropHold}, func(c *topology.View) {
 		c.Members[3].State = topology.StateNeedsResync
 	})
 }
@@ -112,7 +112,7 @@ func (s *script) sampleNode(member ids.MemberID, update func(*Sample, *wire.Node
 }
 
 func (s *script) setWindow(byteCount int64) {
-	s.commitChange(topology.Change{Kind: topology.KindSetPolicy}, func(c *topology.Configuration) { c.Policy.History.Bytes = byteCount })
+	s.commitChange(topology.Change{Kind: topology.KindSetPolicy}, func(c *topology.View) { c.Policy.History.Bytes = byteCount })
 }
 
 func (s *script) sampleLogRange(first, saved ids.Position) {
@@ -232,7 +232,7 @@ var violations = []struct {
 	{"tombstone readmitted", 6, "readmits d", func(s *script) {
 		members := s.configuration.Members
 		s.removeAsyncStandby()
-		s.commitChange(topology.Change{}, func(c *topology.Configuration) { c.Members = members })
+		s.commitChange(topology.Change{}, func(c *topology.View) { c.Members = members })
 	}},
 	{"gap in a stream", 7, "expected offset 0", func(s *script) { s.RecordRead("d", 0, 1, s.sendAppend(1).records[0]) }},
 	{"damaged record", 12, "do not match their checksum", func(s *script) {
@@ -287,10 +287,10 @@ var violations = []struct {
 		})
 	}},
 	{"commit set shrinks", 8, "has 2 members", func(s *script) {
-		s.commitChange(topology.Change{}, func(c *topology.Configuration) { c.CommitSet = c.CommitSet[:2] })
+		s.commitChange(topology.Change{}, func(c *topology.View) { c.CommitSet = c.CommitSet[:2] })
 	}},
 	{"policy weakened by the primary", 8, "sync_standbys = 1", func(s *script) {
-		s.commitChange(topology.Change{Kind: topology.KindSetCommitSet}, func(c *topology.Configuration) { c.Policy.SyncStandbys = 1 })
+		s.commitChange(topology.Change{Kind: topology.KindSetCommitSet}, func(c *topology.View) { c.Policy.SyncStandbys = 1 })
 	}},
 	{"paused standby needs a resync", 9, "disk is intact", func(s *script) {
 		s.RecordFault("d", EffectDiskReplaced)()

@@ -15,7 +15,7 @@ const voteLifetime = 3 * time.Second
 // Epoch is one committed change, with the configurations on both sides of it.
 type Epoch struct {
 	Change            topology.Change
-	Previous, Current *topology.Configuration
+	Previous, Current *topology.View
 }
 
 func (e Epoch) startsTerm() bool { return e.Current.Term != e.Previous.Term }
@@ -73,7 +73,7 @@ func (c *Checker) checkAppointment(epoch Epoch, termStart time.Time) {
 }
 
 // countVotes repeats the count of topology.Apply on purpose: it is the check.
-func countVotes(configuration *topology.Configuration, evidence *topology.Evidence) (voteCount, voterCount int) {
+func countVotes(configuration *topology.View, evidence *topology.Evidence) (voteCount, voterCount int) {
 	voted := map[ids.WitnessID]bool{}
 	if evidence != nil {
 		for _, vote := range evidence.Votes {
@@ -118,7 +118,7 @@ func (c *Checker) checkResyncs(epoch Epoch) {
 	}
 }
 
-func isRemoved(configuration *topology.Configuration, member ids.MemberID) bool {
+func isRemoved(configuration *topology.View, member ids.MemberID) bool {
 	return member != 0 && uint64(member) < configuration.NextID &&
 		!slices.ContainsFunc(configuration.Members, func(candidate topology.Member) bool { return candidate.ID == member })
 }

@@ -23,10 +23,10 @@ type release struct {
 	before, after logStart
 	retainedBytes int64
 	// configuration is that of the sample, for a run without any change.
-	configuration *topology.Configuration
+	configuration *topology.View
 }
 
-func (s *clusterState) recordLogStart(configuration *topology.Configuration, status *wire.NodeStatus) {
+func (s *clusterState) recordLogStart(configuration *topology.View, status *wire.NodeStatus) {
 	if !status.Readable {
 		delete(s.logStarts, status.Name)
 		return
@@ -62,22 +62,22 @@ func (c *Checker) checkReleases() {
 }
 
 // listConfigurations returns those under which a release may have been decided.
-func (s *clusterState) listConfigurations(r release) (configurations []*topology.Configuration) {
+func (s *clusterState) listConfigurations(r release) (configurations []*topology.View) {
 	for _, epoch := range s.epochs {
-		for _, configuration := range []*topology.Configuration{epoch.Previous, epoch.Current} {
+		for _, configuration := range []*topology.View{epoch.Previous, epoch.Current} {
 			if r.before.epoch <= configuration.Epoch && configuration.Epoch <= r.after.epoch {
 				configurations = append(configurations, configuration)
 			}
 		}
 	}
 	if len(configurations) == 0 {
-		return []*topology.Configuration{r.configuration}
+		return []*topology.View{r.configuration}
 	}
 	return configurations
 }
 
 // getRequiredBytes returns 0 if a resync, a trim or a window of another kind can explain the release.
-func (r release) getRequiredBytes(configuration *topology.Configuration) int64 {
+func (r release) getRequiredBytes(configuration *topology.View) int64 {
 	member := configuration.FindMember(r.after.process.Member)
 	if member == nil || member.State != topology.StateActive || configuration.TrimOffset >= r.after.first.Offset {
 		return 0

@@ -22,7 +22,7 @@ type Sample struct {
 	Call
 	lastNumber uint64
 	// Configuration is known to be committed before the sample began.
-	Configuration *topology.Configuration
+	Configuration *topology.View
 	// Stable is true if a linearizable read, made after everything else in the
 	// sample, found that Configuration was still the newest.
 	Stable bool
@@ -72,7 +72,7 @@ func (s *clusterState) findFloorAt(moment time.Time) ids.Offset {
 }
 
 // BeginSample must precede the requests of a sample. Samples must not overlap.
-func (c *Checker) BeginSample(configuration *topology.Configuration) *Sample {
+func (c *Checker) BeginSample(configuration *topology.View) *Sample {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	sample := &Sample{Call: Call{start: time.Now(), floor: c.floor}, lastNumber: c.lastNumber, Configuration: configuration}

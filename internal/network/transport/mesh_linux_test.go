@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -40,7 +41,7 @@ func TestMeshSendsALargeMessageOverASlowLinkAndLetsOthersPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pair, _ := startPipedMeshPair(t, 2_500_000)
 		padding := append(append([]byte{'"'}, bytes.Repeat([]byte{'x'}, 11<<20)...), '"')
-		pair.sender.Send(pair.receiver.endpoint, &wire.Control{Poll: &wire.Poll{Epoch: 1}, Witness: padding})
+		pair.sender.Send(pair.receiver.endpoint, &wire.Control{Poll: &wire.Poll{Epochs: wire.Epochs{ids.DefaultLog: 1}}, Witness: padding})
 		pair.sendPoll(2)
 		require.WaitUntil(t, testTimeout, "both messages arrive", func() bool { return len(pair.received) == 2 })
 		require.Equal(t, "the epoch of the first message", (<-pair.received).epoch, 2)

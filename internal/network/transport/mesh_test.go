@@ -48,7 +48,7 @@ func newMeshPair(t *testing.T) *meshPair {
 	t.Helper()
 	pair := &meshPair{receiver: newTestServer(t, pkitest.NewAuthority(t)), received: make(chan receivedPoll, 10_000)}
 	inbound := NewMesh(nil, MeshHandlers{Logger: pair.receiver.Logger, Receive: func(peer wire.Peer, message *wire.Control) {
-		pair.received <- receivedPoll{peer: peer, epoch: message.Poll.Epoch}
+		pair.received <- receivedPoll{peer: peer, epoch: message.Poll.Epochs[ids.DefaultLog]}
 	}})
 	t.Cleanup(inbound.Close)
 	pair.receiver.Services[wire.ServiceControl] = inbound.ServeConn
@@ -62,7 +62,7 @@ func newMeshPair(t *testing.T) *meshPair {
 }
 
 func (p *meshPair) sendPoll(epoch ids.Epoch) {
-	p.sender.Send(p.receiver.endpoint, &wire.Control{Poll: &wire.Poll{Epoch: epoch}})
+	p.sender.Send(p.receiver.endpoint, &wire.Control{Poll: &wire.Poll{Epochs: wire.Epochs{ids.DefaultLog: epoch}}})
 }
 
 // deliverPoll repeats a message until it arrives.

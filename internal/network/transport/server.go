@@ -39,7 +39,7 @@ type Server struct {
 	// HTTP, if set, serves HTTP. It must check the role that pki.IdentifyPeer returns.
 	HTTP http.Handler
 	// GetConfiguration, if set, returns a configuration that has the revocations of Credentials, or nil.
-	GetConfiguration func() *topology.Configuration
+	GetConfiguration func() *topology.View
 }
 
 // SetRevocations refuses the given certificates from now on and closes their connections,

@@ -54,9 +54,9 @@ func SurveyServers(witnesses, nodes []wire.Endpoint, ask func(wire.Endpoint) (ha
 
 // FetchConfiguration returns the configuration that source knows, and the certificate with which it answered.
 // query is empty, or that of GET /v1/configuration with its "?".
-func (d *Dialer) FetchConfiguration(ctx context.Context, source wire.Endpoint, query string) (*topology.Configuration, pki.Identity, error) {
+func (d *Dialer) FetchConfiguration(ctx context.Context, source wire.Endpoint, query string) (*topology.View, pki.Identity, error) {
 	var process struct {
-		Configuration topology.Configuration `json:"configuration"`
+		Configuration topology.View `json:"configuration"`
 	}
 	path, reply := "/v1/configuration"+query, any(&process.Configuration)
 	if d.Credentials.GetIdentity().Role.IsServer() { // No other route admits a node or witness.

@@ -35,9 +35,9 @@ func newHoldingFixture() *fixture {
 func (f *fixture) commitChange(t *testing.T, change topology.Change) {
 	t.Helper()
 	change.IfEpoch, change.Proposer = f.Configuration.Epoch, f.Configuration.Primary()
-	next, err := topology.Apply(f.Configuration, change)
+	next, err := topology.Apply(&topology.View{Configuration: *f.Configuration}, change)
 	require.NoError(t, err)
-	f.Configuration = next
+	f.Configuration = &next.Configuration
 }
 
 // commitDueChange lets duration pass, and commits the coordinator's proposal, if it has one.

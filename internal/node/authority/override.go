@@ -14,7 +14,7 @@ type overrideState struct {
 	// hasSeenOtherOverride is true from DetectOtherOverride until a linearizable read succeeds.
 	hasSeenOtherOverride bool
 	// conflict has a forced term that the node lacks, and arrived at conflictTime. It is nil once the witnesses have decided.
-	conflict     *topology.Configuration
+	conflict     *topology.View
 	conflictTime time.Time
 	// rejectedTerms holds the forced terms of earlier conflicts, so that a peer which repeats one does not stop writes again.
 	rejectedTerms []ids.Term
@@ -24,9 +24,9 @@ type overrideState struct {
 
 // DetectOtherOverride reports whether offered, which may be nil, must not be adopted because the
 // later of it and the node's configuration lacks the other's forced term. The next polls are then linearizable reads.
-func (p *Peers) DetectOtherOverride(now time.Time, offered *topology.Configuration) bool {
+func (p *Peers) DetectOtherOverride(now time.Time, offered *topology.View) bool {
 	own := p.configuration
-	if offered == nil || own == nil || offered.Cluster != own.Cluster {
+	if offered == nil || own == nil || offered.Configuration.Cluster != own.Configuration.Cluster {
 		return false
 	}
 	// An older epoch needs no proof: witnesses that follow an override of a release without the list skip past every member's epoch.
@@ -43,10 +43,10 @@ func (p *Peers) DetectOtherOverride(now time.Time, offered *topology.Configurati
 }
 
 // GetConflict returns a configuration whose override may have abandoned the node's, or nil. The node must save nothing meanwhile.
-func (p *Peers) GetConflict() *topology.Configuration { return p.conflict }
+func (p *Peers) GetConflict() *topology.View { return p.conflict }
 
 // ResolveConflict takes the result of a linearizable read that started at readTime, and reports whether that ended a conflict.
-func (p *Peers) ResolveConflict(readTime time.Time, current *topology.Configuration) bool {
+func (p *Peers) ResolveConflict(readTime time.Time, current *topology.View) bool {
 	if p.conflict == nil || current == nil || current.ForcedTerm != p.configuration.ForcedTerm || readTime.Before(p.conflictTime) {
 		return false
 	}
@@ -55,7 +55,7 @@ func (p *Peers) ResolveConflict(readTime time.Time, current *topology.Configurat
 }
 
 // RecordHalt takes the configuration of halted witnesses, which may be nil, and reports whether IsAbandoned became true.
-func (p *Peers) RecordHalt(halted *topology.Configuration) (isNew bool) {
+func (p *Peers) RecordHalt(halted *topology.View) (isNew bool) {
 	wasAbandoned := p.IsAbandoned()
 	if halted != nil {
 		p.haltedForcedTerm = halted.ForcedTerm

@@ -10,8 +10,8 @@ import (
 )
 
 func TestOnlyALaterOverrideWithoutAListOfForcedTermsIsAConflict(t *testing.T) {
-	earlier, later := &topology.Configuration{Epoch: 8, ForcedTerm: 5}, &topology.Configuration{Epoch: 12, ForcedTerm: 7}
-	for own, offered := range map[*topology.Configuration]*topology.Configuration{earlier: later, later: earlier} {
+	earlier, later := newView(topology.Configuration{Epoch: 8, ForcedTerm: 5}), newView(topology.Configuration{Epoch: 12, ForcedTerm: 7})
+	for own, offered := range map[*topology.View]*topology.View{earlier: later, later: earlier} {
 		peers := NewPeers(nil, own)
 		require.Equal(t, "DetectOtherOverride", peers.DetectOtherOverride(time.Unix(1e9, 0), offered), offered == later)
 		require.Equal(t, "whether there is a conflict", peers.GetConflict() != nil, offered == later)
@@ -19,8 +19,8 @@ func TestOnlyALaterOverrideWithoutAListOfForcedTermsIsAConflict(t *testing.T) {
 }
 
 func TestOnlyALaterReadOfTheOwnOverrideEndsAConflict(t *testing.T) {
-	own := &topology.Configuration{Epoch: 90, ForcedTerm: 90, EarlierForcedTerms: []ids.Term{0}}
-	separate := &topology.Configuration{Epoch: 50, ForcedTerm: 50, EarlierForcedTerms: []ids.Term{0}}
+	own := newView(topology.Configuration{Epoch: 90, ForcedTerm: 90, EarlierForcedTerms: []ids.Term{0}})
+	separate := newView(topology.Configuration{Epoch: 50, ForcedTerm: 50, EarlierForcedTerms: []ids.Term{0}})
 	peers, now := NewPeers(nil, own), time.Unix(1e9, 0)
 	peers.DetectOtherOverride(now, separate)
 	require.Equal(t, "the effect of an earlier read", peers.ResolveConflict(now.Add(-time.Millisecond), own), false)

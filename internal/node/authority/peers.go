@@ -29,7 +29,7 @@ const (
 type Peers struct {
 	seeds []wire.Endpoint
 	// configuration is the newest known one, or nil. startEpoch is the newest that the disk knew at start-up.
-	configuration *topology.Configuration
+	configuration *topology.View
 	startEpoch    ids.Epoch
 	isConfirmed   bool
 	// revokedEpoch is the highest epoch in which a member said that this node's certificate is revoked.
@@ -45,7 +45,7 @@ type Peers struct {
 }
 
 // NewPeers takes the witnesses of the configuration file, and the stored configuration or nil.
-func NewPeers(seeds []wire.Endpoint, stored *topology.Configuration) *Peers {
+func NewPeers(seeds []wire.Endpoint, stored *topology.View) *Peers {
 	peers := &Peers{seeds: seeds, configuration: stored, contacts: map[string]time.Time{}}
 	if stored != nil {
 		peers.startEpoch = stored.Epoch
@@ -53,8 +53,8 @@ func NewPeers(seeds []wire.Endpoint, stored *topology.Configuration) *Peers {
 	return peers
 }
 
-// SetConfiguration takes each newer epoch.
-func (p *Peers) SetConfiguration(configuration *topology.Configuration) {
+// SetConfiguration takes each newer epoch of the log or of the cluster.
+func (p *Peers) SetConfiguration(configuration *topology.View) {
 	if p.configuration != nil && p.configuration.ForcedTerm != configuration.ForcedTerm {
 		p.rejectedTerms = nil
 	}
@@ -88,12 +88,16 @@ func (p *Peers) IsRevoked() bool {
 	return p.configuration != nil && p.configuration.Epoch < p.revokedEpoch
 }
 
-// IsMember reports whether name is a current witness or data node. Without a configuration, it relies on the seeds.
+// IsMember reports whether name is a current witness, or a member of the log. Without a configuration, it relies on the seeds.
 func (p *Peers) IsMember(name string, isWitness bool) bool {
-	if p.configuration != nil {
-		return p.configuration.HasProcess(name, isWitness)
+	switch {
+	case p.configuration == nil:
+		return isWitness && p.isSeed(name)
+	case isWitness:
+		return p.configuration.FindWitnessByName(name) != nil
+	default: // A node of the cluster that has no replica of this log may be a removed member of it.
+		return p.configuration.FindMemberByName(name) != nil
 	}
-	return isWitness && p.isSeed(name)
 }
 
 func (p *Peers) isSeed(name string) bool {

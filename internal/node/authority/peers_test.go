@@ -13,8 +13,9 @@ import (
 const storedEpoch = 5
 
 func newTestPeers() *Peers {
-	return NewPeers([]wire.Endpoint{{Name: "seed"}}, &topology.Configuration{
-		Epoch: storedEpoch, Witnesses: []topology.Witness{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "learner", Learner: true}},
+	return NewPeers([]wire.Endpoint{{Name: "seed"}}, &topology.View{
+		Cluster:       topology.Cluster{Witnesses: []topology.Witness{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "learner", Learner: true}}},
+		Configuration: topology.Configuration{Epoch: storedEpoch},
 	})
 }
 
@@ -60,4 +61,8 @@ func TestWitnessContactNeedsARecentMajorityOfVoters(t *testing.T) {
 		}
 		require.Equal(t, name, peers.HasWitnessContact(now.Add(test.age)), test.expected)
 	}
+}
+
+func newView(configuration topology.Configuration) *topology.View {
+	return &topology.View{Configuration: configuration}
 }

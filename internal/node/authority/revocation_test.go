@@ -17,7 +17,7 @@ func TestOnlyAMemberWithALaterEpochRevokesTheNode(t *testing.T) {
 	require.Equal(t, "the effect of a node with a witness's name", peers.RecordRevocation(wire.Peer{Endpoint: member.Endpoint}, storedEpoch+9), false)
 	require.Equal(t, "the effect of a known epoch", peers.RecordRevocation(member, storedEpoch), false)
 	require.Equal(t, "the effect of a later epoch", peers.RecordRevocation(member, storedEpoch+1), true)
-	peers.SetConfiguration(&topology.Configuration{Epoch: storedEpoch + 1})
+	peers.SetConfiguration(newView(topology.Configuration{Epoch: storedEpoch + 1}))
 	require.Equal(t, "IsRevoked once that epoch is known", peers.IsRevoked(), false)
 }
 
@@ -46,9 +46,9 @@ func TestUnconfirmedNodeBacksOff(t *testing.T) {
 }
 
 func TestOnlyAnOverrideThatTheNodeLacksAbandonsIt(t *testing.T) {
-	peers := NewPeers(nil, &topology.Configuration{Epoch: 90, ForcedTerm: 90, EarlierForcedTerms: []ids.Term{0, 20}})
-	require.Equal(t, "the effect of an earlier override", peers.RecordHalt(&topology.Configuration{ForcedTerm: 20}), false)
-	require.Equal(t, "the effect of a separate override", peers.RecordHalt(&topology.Configuration{ForcedTerm: 50}), true)
-	peers.SetConfiguration(&topology.Configuration{Epoch: 91, ForcedTerm: 91, EarlierForcedTerms: []ids.Term{0, 20, 50}})
+	peers := NewPeers(nil, newView(topology.Configuration{Epoch: 90, ForcedTerm: 90, EarlierForcedTerms: []ids.Term{0, 20}}))
+	require.Equal(t, "the effect of an earlier override", peers.RecordHalt(newView(topology.Configuration{ForcedTerm: 20})), false)
+	require.Equal(t, "the effect of a separate override", peers.RecordHalt(newView(topology.Configuration{ForcedTerm: 50})), true)
+	peers.SetConfiguration(newView(topology.Configuration{Epoch: 91, ForcedTerm: 91, EarlierForcedTerms: []ids.Term{0, 20, 50}}))
 	require.Equal(t, "IsAbandoned after the adoption", peers.IsAbandoned(), false)
 }

@@ -16,7 +16,7 @@ import (
 
 // clusterMember is what data nodes and witnesses have in common.
 type clusterMember interface {
-	GetConfiguration() *topology.Configuration
+	GetConfiguration() *topology.View
 	GetCredentials() *pki.Credentials
 }
 

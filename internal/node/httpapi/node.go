@@ -25,7 +25,7 @@ type Node interface {
 	GetLocation() wire.Location
 	GetStatus() wire.NodeStatus
 	ListReceivers() []wire.ReceiverStatus
-	GetConfiguration() *topology.Configuration
+	GetConfiguration() *topology.View
 	GetCredentials() *pki.Credentials
 	GetLog() *wal.Log
 	VerifyArchive(ctx context.Context, from ids.Offset, duration time.Duration) (wire.ArchiveCheck, error)

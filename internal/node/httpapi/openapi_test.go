@@ -105,11 +105,16 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		Time   string `json:"time"`
 		CRC32  uint32 `json:"crc32"`
 	}
+	type clusterRecord = topology.Cluster // Under its own name, it would hide the field Cluster.
+	type configuration struct {
+		topology.Configuration
+		clusterRecord
+	}
 	values := map[string]any{
 		"Error": Error{}, "Endpoint": wire.Endpoint{}, "AppendResponse": appendResponse{}, "Bounds": wire.Bounds{},
 		"RecordLine": recordLine{}, "ProgressLine": progressLine{}, "FinalLine": finalLine{}, "Lag": lagReport{},
 		"TrimRequest": admin.TrimRequest{}, "ChangeRequest": admin.ChangeRequest{}, "ChangeOutcome": admin.Outcome{},
-		"HistoryEntry": topology.HistoryEntry{}, "Configuration": topology.Configuration{}, "Member": topology.Member{},
+		"HistoryEntry": topology.HistoryEntry{}, "Configuration": configuration{}, "Member": topology.Member{},
 		"Witness": topology.Witness{}, "Revocation": topology.Revocation{}, "Status": admin.Status{}, "MemberStatus": admin.MemberStatus{},
 		"Database": topology.Database{}, "DatabaseStatus": admin.DatabaseStatus{},
 		"WitnessStatus": admin.WitnessStatus{}, "Finding": admin.Finding{}, "CheckReport": admin.CheckReport{},

@@ -17,11 +17,11 @@ import (
 type Witness interface {
 	admin.Committer
 	TrustDisks() (wasWaiting bool, err error)
-	RestoreConfiguration(restored *topology.Configuration, actor string) (wasWaiting bool, err error)
+	RestoreConfiguration(restored *topology.View, actor string) (wasWaiting bool, err error)
 	GetStatus() witness.Status
 	GetHistory() []topology.HistoryEntry
-	GetConfiguration() *topology.Configuration
-	ReadConfiguration(context.Context) (*topology.Configuration, error)
+	GetConfiguration() *topology.View
+	ReadConfiguration(context.Context) (*topology.View, error)
 	GetCredentials() *pki.Credentials
 }
 

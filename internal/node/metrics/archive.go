@@ -50,7 +50,7 @@ func convertEventTime(event *wire.ArchiveRange) float64 {
 	return float64(event.Time.UnixMilli()) / float64(time.Second/time.Millisecond)
 }
 
-func collectArchive(output chan<- prometheus.Metric, status *wire.NodeStatus, configuration *topology.Configuration) {
+func collectArchive(output chan<- prometheus.Metric, status *wire.NodeStatus, configuration *topology.View) {
 	if status.Archive == nil {
 		return
 	}

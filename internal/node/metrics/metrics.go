@@ -17,7 +17,7 @@ import (
 // Process is what nodes and witnesses both report.
 type Process interface {
 	// GetConfiguration returns nil until the process knows a configuration.
-	GetConfiguration() *topology.Configuration
+	GetConfiguration() *topology.View
 	GetCredentials() *pki.Credentials
 }
 
@@ -75,13 +75,13 @@ var epochGauges = newGaugeGroup(nil, []gauge[ids.Epoch]{
 		func(epoch ids.Epoch) float64 { return float64(epoch) }},
 })
 
-var configurationGauges = newGaugeGroup(nil, []gauge[*topology.Configuration]{
+var configurationGauges = newGaugeGroup(nil, []gauge[*topology.View]{
 	{"term", "Epoch in which the current primary was appointed.",
-		func(c *topology.Configuration) float64 { return float64(c.Term) }},
+		func(c *topology.View) float64 { return float64(c.Term) }},
 	{"max_hold_bytes", "Policy limit on the log held for one member, or 0 if there is none.",
-		func(c *topology.Configuration) float64 { return float64(c.Policy.MaxHoldBytes) }},
+		func(c *topology.View) float64 { return float64(c.Policy.MaxHoldBytes) }},
 	{"failover_paused_until_timestamp_seconds", "Unix time until which failover is paused, or 0.",
-		func(c *topology.Configuration) float64 { return float64(max(0, c.FailoverPausedUntil.Unix())) }},
+		func(c *topology.View) float64 { return float64(max(0, c.FailoverPausedUntil.Unix())) }},
 })
 
 func newRegistry(process Process, others ...prometheus.Collector) *prometheus.Registry {

@@ -132,7 +132,7 @@ func NewNodeRegistry(node Node) *prometheus.Registry {
 	}))
 }
 
-func collectPrimary(output chan<- prometheus.Metric, primary *wire.PrimaryStatus, configuration *topology.Configuration) {
+func collectPrimary(output chan<- prometheus.Metric, primary *wire.PrimaryStatus, configuration *topology.View) {
 	primaryGauges.collect(output, primary)
 	lossGauges.collect(output, configuration.Losses)
 	for _, slow := range cmp.Or(primary.Bottleneck, &wire.Bottleneck{}).ListMembers() {

@@ -19,8 +19,8 @@ type storingNode struct {
 }
 
 func (n storingNode) GetCredentials() *pki.Credentials { return n.credentials }
-func (storingNode) GetConfiguration() *topology.Configuration {
-	return &topology.Configuration{Epoch: 8}
+func (storingNode) GetConfiguration() *topology.View {
+	return &topology.View{Configuration: topology.Configuration{Epoch: 8}}
 }
 func (storingNode) GetStatus() wire.NodeStatus {
 	return wire.NodeStatus{Report: topology.Report{Epoch: 7}}

@@ -24,9 +24,9 @@ var witnessGauges = newGaugeGroup(nil, []gauge[witness.Status]{
 		func(s witness.Status) float64 { return convertBool(s.Command != "") }},
 })
 
-var voterGauges = newGaugeGroup(nil, []gauge[*topology.Configuration]{
+var voterGauges = newGaugeGroup(nil, []gauge[*topology.View]{
 	{"witness_configured_voters", "Witnesses that have a vote in the newest configuration that this one knows.",
-		func(c *topology.Configuration) float64 { return float64(c.CountVoters()) }},
+		func(c *topology.View) float64 { return float64(c.CountVoters()) }},
 })
 
 // NewWitnessRegistry returns the metrics of a witness.

@@ -32,14 +32,15 @@ func (f *follower) deferAttach(link *Link, attach *wire.Attach) {
 
 func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) {
 	node := f.node
-	isAccepted := node.learnConfiguration(now, attach.Configuration)
+	offered := node.joinRecords(attach.Cluster, attach.Configuration)
+	isAccepted := node.learnConfiguration(now, offered)
 	configuration := node.GetConfiguration()
-	if !isAccepted && (configuration == nil || attach.Configuration == nil || attach.Configuration.Cluster != configuration.Cluster) {
+	if !isAccepted && (configuration == nil || offered == nil || offered.Configuration.Cluster != configuration.Cluster) {
 		link.close()
 		return
 	}
 	if !isAccepted || configuration.Term != attach.Configuration.Term {
-		link.send(&wire.Announce{Configuration: configuration}) // The sender steps down on it, or asks the witnesses.
+		link.send(wire.NewAnnounce(node.view)) // The sender steps down on it, or asks the witnesses.
 		return
 	}
 	if !node.peers.IsConfirmed() && !node.halted { // A redial would take three round trips and a backoff.

@@ -24,14 +24,14 @@ func (n *Node) HandleRejection(now time.Time, by wire.Peer, refusal *wire.Error)
 // newer than this node's configuration, so an isolated node asks the witnesses that it names.
 func (n *Node) handleNonMemberMessage(now time.Time, link *Link, message wire.Message) {
 	attach, isAttach := message.(*wire.Attach)
-	if isAttach && attach.Configuration != nil {
+	if isAttach && attach.Configuration != nil && attach.Configuration.Log == n.log.GetID() {
 		if attach.Configuration.Epoch < n.getEpoch() {
-			link.send(&wire.Announce{Configuration: n.GetConfiguration()})
+			link.send(wire.NewAnnounce(n.view))
 			return
 		}
-		if witnesses := attach.Configuration.Witnesses; n.peers.IsIsolated() && len(witnesses) <= topology.MaxWitnesses {
-			for _, witness := range witnesses {
-				n.sendControl(wire.Endpoint{Name: witness.Name, Address: witness.Address}, &wire.Control{Poll: &wire.Poll{Epoch: n.getEpoch()}})
+		if cluster := attach.Cluster; cluster != nil && n.peers.IsIsolated() && len(cluster.Witnesses) <= topology.MaxWitnesses {
+			for _, witness := range cluster.Witnesses {
+				n.sendControl(wire.Endpoint{Name: witness.Name, Address: witness.Address}, n.newPoll(wire.Nonce{}))
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/node/commitset"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // swapState is the progress of a change of the commit set. One mechanism serves
@@ -35,7 +34,7 @@ func (p *primary) reviewCommitSet(now time.Time) {
 		p.proposeIfReady(now, p.selected)
 		p.proposalRetry.firedAt = now
 	} else if p.proposalRetry.fire(now, heartbeatInterval) {
-		p.node.sendToWitnesses(&wire.Control{Propose: p.proposal})
+		p.node.sendProposal(*p.proposal)
 	}
 	for _, s := range p.standbys {
 		s.setAwaited(now, slices.Contains(p.waitSet, waitEntry{s.process, s}))

@@ -19,6 +19,7 @@ const (
 // call, so no event waits for a disk.
 type Log interface {
 	history.Log
+	GetID() ids.LogID
 	GetSaved() ids.Point
 	GetDamage() (from, to ids.Position, found bool)
 	HasUncertainTerms() bool

@@ -17,10 +17,22 @@
 //     (commit.go).
 //  2. A candidate is proposed only when it is durable through the saved
 //     position and the term's start marker (commitset.go).
-//  3. An acknowledgement counts only for the process, member and boot ID, that
+//  3. An acknowledgement counts only for the process (member, boot ID and incarnation) that
 //     sent it (standby.go).
 //  4. A standby accepts only the primary of the newest term that it knows, and
 //     first truncates to the prefix that they share (attach.go).
+//
+// # The contract with the host
+//
+// A host has one Node for each of its logs. The rules:
+//
+//  1. The host passes each control message to the replicas that it names, or to all. A replica takes only its own
+//     log's part, and sends messages about that log alone. A message without its log neither confirms nor removes it.
+//  2. The log's record arrives in those messages and on links. Only a higher epoch of it changes a role or ends a proposal.
+//  3. The cluster's record arrives apart, through HandleCluster. The host gets it from the replica of the log
+//     `default`, which alone takes it from messages, and stores it in the same write as its own epoch (cluster.go).
+//  4. The process in the invariant is one Node, which remembers what it has led and acknowledged. So the host keeps the Node of
+//     an idle log, and gives each Node that it does open again a new Options.Incarnation. That is a restarted process to all others.
 //
 // # The path of an append
 //

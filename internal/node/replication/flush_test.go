@@ -54,7 +54,7 @@ func (f *kindFixture) completeRequest(request *DiskRequest, err error) {
 func (f *kindFixture) renewTerm() {
 	f.configuration.Epoch++
 	f.configuration.Term = ids.Term(f.configuration.Epoch)
-	f.node.handleAnnounce(f.now, &wire.Announce{Configuration: new(f.configuration)})
+	f.node.handleAnnounce(f.now, wire.NewAnnounce(new(f.configuration)))
 }
 
 func TestNewTermIsStoredBeforeItsLogUnlessTheDiskRefuses(t *testing.T) {

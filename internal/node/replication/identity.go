@@ -34,7 +34,9 @@ type Identity struct {
 	Name          string                  `json:"name"`
 	Member        ids.MemberID            `json:"member,omitempty"`
 	Configuration *topology.Configuration `json:"configuration,omitempty"`
-	Retention     *history.Stored         `json:"retention,omitempty"`
+	// ClusterRecord is set for ids.DefaultLog, with whose Configuration it arrived.
+	ClusterRecord *topology.Cluster `json:"cluster_record,omitempty"`
+	Retention     *history.Stored   `json:"retention,omitempty"`
 	// ArchiveFingerprint tells a store that has lost every object from another one.
 	ArchiveFingerprint string          `json:"archive_fingerprint,omitempty"`
 	DiskReplacement    DiskReplacement `json:"disk_replacement,omitzero"`
@@ -110,6 +112,8 @@ func (f *IdentityFile) readClaim() (changes wal.MetadataValues, err error) {
 	}
 	var legacy struct {
 		Identity
+		// View is the one record that had the cluster's part too.
+		View *topology.View `json:"configuration"`
 		// HasLostLog is set on an emptied disk that has not caught up.
 		HasLostLog bool `json:"has_lost_log"`
 	}
@@ -117,7 +121,10 @@ func (f *IdentityFile) readClaim() (changes wal.MetadataValues, err error) {
 		return changes, err
 	}
 	f.claim = directoryClaim{Cluster: legacy.Cluster, Name: legacy.Name}
-	if legacy.Configuration != nil && !legacy.HasLostLog {
+	if legacy.View != nil {
+		legacy.Configuration, legacy.ClusterRecord = &legacy.View.Configuration, &legacy.View.Cluster
+	}
+	if legacy.View != nil && !legacy.HasLostLog {
 		f.claim.Disk = ids.UpgradedDisk
 	}
 	changes[wal.FormatLogKey(ids.DefaultLog)], err = json.Marshal(legacy.Identity)

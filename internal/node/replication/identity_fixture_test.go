@@ -26,7 +26,7 @@ func TestIdentityFixtureLoads(t *testing.T) {
 	}
 	identity := requireIdentity(t, file, ids.DefaultLog)
 	configuration := identity.Configuration
-	actual := []any{int(identity.Member), int(configuration.Epoch), configuration.Members[1].Address, len(configuration.Witnesses), configuration.Policy.History.Bytes}
+	actual := []any{int(identity.Member), int(configuration.Epoch), configuration.Members[1].Address, len(identity.ClusterRecord.Witnesses), configuration.Policy.History.Bytes}
 	if expected := []any{2, 1, "main-2:7400", 1, int64(1 << 30)}; !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("member, epoch, address, witness count and history window are %v, expected %v", actual, expected)
 	}

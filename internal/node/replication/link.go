@@ -109,7 +109,7 @@ func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
 	}
 	switch message := message.(type) {
 	case *wire.Announce:
-		n.learnConfiguration(now, message.Configuration)
+		n.learnConfiguration(now, n.findOfferedView(message))
 	default:
 		switch {
 		case link.standby != nil:

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -25,7 +24,7 @@ type kindFixture struct {
 	log           *wal.Log
 	disk          Disk
 	node          *Node
-	configuration topology.Configuration
+	configuration topology.View
 	proposal      *topology.Change
 	result        *wire.AppendResult
 }
@@ -55,7 +54,9 @@ func (f *kindFixture) handleReady() {
 		f.node.TakeReady(f.now, &ready)
 		require.NoError(f.t, ready.Halt)
 		for _, control := range ready.Controls {
-			f.proposal = cmp.Or(control.Message.Propose, f.proposal)
+			for _, change := range control.Message.Propose {
+				f.proposal = &change
+			}
 		}
 		for _, result := range ready.Results {
 			f.result = &result.AppendResult
@@ -82,7 +83,9 @@ func (f *kindFixture) startTerm() {
 
 func (f *kindFixture) announceConfiguration() {
 	f.proposal = nil
-	f.node.handleAnnounce(f.now, &wire.Announce{Configuration: new(f.configuration), Nonce: wire.Nonce{Boot: f.node.boot}})
+	announce := wire.NewAnnounce(new(f.configuration))
+	announce.Nonce.Boot = f.node.boot
+	f.node.handleAnnounce(f.now, announce)
 	f.handleReady()
 }
 

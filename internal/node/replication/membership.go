@@ -12,7 +12,7 @@ import (
 
 // learnConfiguration is adoptConfiguration, but also returns false for a configuration that follows
 // another override than this node's. Only the current witnesses can say which of the two was abandoned.
-func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) bool {
+func (n *Node) learnConfiguration(now time.Time, next *topology.View) bool {
 	hadConflict := n.peers.GetConflict() != nil
 	if !n.peers.DetectOtherOverride(now, next) {
 		return n.adoptConfiguration(now, next)
@@ -31,12 +31,12 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 // forwardConflict stops the primary at the other end of link, which may be nil, before the next acknowledgement reaches it.
 func (f *follower) forwardConflict(link *Link) {
 	if conflict := f.node.peers.GetConflict(); conflict != nil && link != nil {
-		link.send(&wire.Announce{Configuration: conflict})
+		link.send(wire.NewAnnounce(conflict))
 	}
 }
 
 // resolveConflict resumes writes if current, the result of a linearizable read from readTime, has this node's override.
-func (n *Node) resolveConflict(now, readTime time.Time, current *topology.Configuration) {
+func (n *Node) resolveConflict(now, readTime time.Time, current *topology.View) {
 	if n.peers.ResolveConflict(readTime, current) && n.primary != nil {
 		n.primary.reviewCommitSet(now)
 	}
@@ -44,22 +44,21 @@ func (n *Node) resolveConflict(now, readTime time.Time, current *topology.Config
 
 // adoptConfiguration adopts a committed configuration if it is newer than the
 // current one. It returns false if it is not a configuration of this cluster, or an override abandoned it.
-func (n *Node) adoptConfiguration(now time.Time, next *topology.Configuration) bool {
-	if next == nil || next.Cluster != n.identity.Cluster || len(next.CommitSet) == 0 {
+func (n *Node) adoptConfiguration(now time.Time, offered *topology.View) bool {
+	if offered == nil || offered.Configuration.Cluster != n.identity.Cluster || len(offered.CommitSet) == 0 {
 		return false
 	}
-	previous := n.GetConfiguration()
+	previous, next := n.GetConfiguration(), &offered.Configuration
 	if next.Epoch <= n.getEpoch() {
 		return true
 	}
 	if previous != nil && next.ForcedTerm < previous.ForcedTerm {
 		return false
 	}
-	if n.identity.Configuration = next; n.isRoleChange(previous, next) {
+	n.adoptRecords(offered)
+	if n.isRoleChange(previous, next) {
 		n.disk.roleEpoch = next.Epoch
 	}
-	n.peers.SetConfiguration(next)
-	n.location = wire.NewLocation(next)
 	n.archive = n.archive.Reconfigure(previous, next)
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.keeper.DropPositions()

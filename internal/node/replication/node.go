@@ -33,6 +33,10 @@ const (
 type Options struct {
 	Self wire.Endpoint
 	Boot ids.BootID
+	// Incarnation must differ from that of every earlier Node of this log with this Boot.
+	Incarnation ids.Incarnation
+	// Cluster is the record that the host's replica of ids.DefaultLog has stored, or nil.
+	Cluster *topology.Cluster
 	// Disk is the result of IdentityFile.GetDiskID.
 	Disk ids.DiskID
 	// Identity is the result of IdentityFile.GetIdentity.
@@ -53,17 +57,21 @@ type Options struct {
 
 // Node is one process of a data node. It is not safe for concurrent use.
 type Node struct {
-	self   wire.Endpoint
-	boot   ids.BootID
-	diskID ids.DiskID
-	peers  *authority.Peers
+	self        wire.Endpoint
+	boot        ids.BootID
+	incarnation ids.Incarnation
+	diskID      ids.DiskID
+	peers       *authority.Peers
 	// hasWarnedOfSeeds is true once the node has logged that its file may list no current witness.
 	hasWarnedOfSeeds bool
 	log              Log
 	logger           *slog.Logger
 
 	identity Identity
-	halted   bool
+	// cluster is empty until one is known. view joins it to the configuration of identity, and is nil without that.
+	cluster *topology.Cluster
+	view    *topology.View
+	halted  bool
 	// member is this node's entry in the configuration. It is nil until the
 	// node is confirmed, and whenever it is not a member.
 	member   *topology.Member
@@ -106,11 +114,16 @@ type Node struct {
 
 // NewNode returns a node that serves nothing until the witnesses confirm it.
 func NewNode(options Options, now time.Time) *Node {
+	cluster := cmp.Or(options.Cluster, &topology.Cluster{})
+	view := topology.NewView(cluster, options.Identity.Configuration)
 	node := &Node{
 		self:               options.Self,
 		boot:               options.Boot,
 		diskID:             options.Disk,
-		peers:              authority.NewPeers(options.Witnesses, options.Identity.Configuration),
+		incarnation:        options.Incarnation,
+		cluster:            cluster,
+		view:               view,
+		peers:              authority.NewPeers(options.Witnesses, view),
 		log:                options.Log,
 		disk:               diskState{storedIdentity: options.Identity, savedStorage: timer{now}},
 		savedPointInterval: options.SavedPointInterval,
@@ -136,7 +149,7 @@ func NewNode(options Options, now time.Time) *Node {
 	}
 	if configuration := node.GetConfiguration(); configuration != nil {
 		node.archive = node.archive.Reconfigure(nil, configuration)
-		node.location = wire.NewLocation(configuration)
+		node.location = wire.NewLocation(view)
 	}
 	return node
 }
@@ -189,14 +202,14 @@ func (n *Node) detectLocalPause(now time.Time) {
 	n.tickedAt = now
 }
 
-// GetConfiguration returns the newest configuration that the node knows, or nil.
+// GetConfiguration returns the newest record of the log that the node knows, or nil.
 func (n *Node) GetConfiguration() *topology.Configuration { return n.identity.Configuration }
 
 // GetIdentity returns what StoreIdentity should keep on disk.
 func (n *Node) GetIdentity() Identity { return n.identity }
 
 func (n *Node) getProcess() topology.Process {
-	return topology.Process{Member: n.identity.Member, Boot: n.boot, Disk: n.diskID}
+	return topology.Process{Member: n.identity.Member, Boot: n.boot, Incarnation: n.incarnation, Disk: n.diskID}
 }
 
 func (n *Node) getEpoch() ids.Epoch { return n.identity.getEpoch() }

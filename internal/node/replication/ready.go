@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -34,7 +36,9 @@ type Ready struct {
 	Controls []Control
 	Results  []Result
 	Bounds   []BoundsResult
-	// HasLocationChange is set if GetLocation or GetConfiguration has a new result.
+	// Cluster is a new record of the cluster, from the replica of ids.DefaultLog. The host passes it to HandleCluster of all others.
+	Cluster *topology.Cluster
+	// HasLocationChange is set if GetLocation or GetView has a new result.
 	HasLocationChange bool
 	// Halt reports a state that must not be acted on. The process has to end.
 	Halt error
@@ -87,6 +91,7 @@ func (r *Ready) add(other *Ready) {
 	r.Controls = append(r.Controls, other.Controls...)
 	r.Results = append(r.Results, other.Results...)
 	r.Bounds = append(r.Bounds, other.Bounds...)
+	r.Cluster = cmp.Or(other.Cluster, r.Cluster)
 	r.HasLocationChange = r.HasLocationChange || other.HasLocationChange
 	r.HasRaisedPriority = r.HasRaisedPriority || other.HasRaisedPriority
 	r.HasPeerCommits = r.HasPeerCommits || other.HasPeerCommits

@@ -29,7 +29,7 @@ func (f *follower) findReattachable() (kept ids.Range, lastTerm ids.Term, isFoun
 // scanReattachable reads nothing while a primary sends, which is about to fill the log. The link of a silent one stays open.
 func (f *follower) scanReattachable(now time.Time) {
 	log := f.node.log
-	hearsPrimary := f.link != nil && now.Sub(f.echoedAt) < f.node.getPolicy().FailureTimeout/2
+	hearsPrimary := f.link != nil && now.Sub(f.echoedAt) < f.node.getFailureTimeout()/2
 	if hearsPrimary || f.isDiscarding || f.isScanning || log.GetState().End.Position > 0 {
 		return
 	}

@@ -90,7 +90,7 @@ func (s *standby) handleConfiguration(now time.Time, member *topology.Member) {
 		s.disconnect(now, errors.New("the copy of the log starts"))
 		s.redialAt = now
 	} else if s.link != nil {
-		s.link.send(&wire.Announce{Configuration: s.node.GetConfiguration()})
+		s.link.send(wire.NewAnnounce(s.node.view))
 	}
 }
 
@@ -109,6 +109,7 @@ func (s *standby) maintainLink(now time.Time) {
 	s.link.standby, s.offeredStart = s, s.node.primary.findStart()
 	s.link.send(&wire.Attach{
 		Configuration: s.node.GetConfiguration(),
+		Cluster:       s.node.identity.ClusterRecord,
 		Standby:       s.member.ID,
 		Stamp:         s.node.getStamp(now),
 		Terms:         s.node.log.GetState().Terms,

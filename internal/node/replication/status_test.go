@@ -16,6 +16,6 @@ func TestAppointeeWhoseDiscardLacksSpaceReportsNoFreeBytes(t *testing.T) {
 	require.Equal(t, "has free bytes after the failed discard", hasFreeBytes(), false)
 	f.configuration.Epoch++
 	f.configuration.Term++
-	f.node.identity.Configuration = &f.configuration
+	f.node.identity.Configuration = &f.configuration.Configuration
 	require.Equal(t, "has free bytes in a later term", hasFreeBytes(), true)
 }

@@ -36,9 +36,9 @@ func (r replySet) findProcess(name, address string) (process *ProcessStatus, pro
 }
 
 // buildStatus aggregates replies under configuration, the newest one known.
-func buildStatus(configuration *topology.Configuration, replies replySet, now time.Time) *Status {
+func buildStatus(configuration *topology.View, replies replySet, now time.Time) *Status {
 	status := &Status{
-		Cluster:       configuration.Cluster,
+		Cluster:       configuration.ClusterID,
 		Time:          now,
 		Epoch:         configuration.Epoch,
 		Term:          configuration.Term,
@@ -107,7 +107,7 @@ func (s *Status) addPrimary(replies replySet) {
 	case process == nil || process.Node == nil:
 		s.Reason = fmt.Sprintf("the primary %s is unreachable (%s)", member.Name, problem)
 		return
-	case process.Node.Report.Process.Boot != appointed.Boot:
+	case !process.Node.Report.Process.IsSameOpening(appointed):
 		s.Reason = fmt.Sprintf("the primary %s restarted, which ended term %d", member.Name, s.Term)
 		return
 	case process.Node.Primary == nil || process.Node.Term != s.Term:

@@ -30,7 +30,7 @@ func TestArchiveFindings(t *testing.T) {
 		"old gap, and a new fork":  {wire.ArchiveStatus{Extent: &wire.ArchiveExtent{Gap: newEvent(1, 25*time.Hour), Fork: newEvent(1, time.Hour)}}, 1 << 40, "warning archive_fork"},
 	} {
 		status := &Status{
-			Time: now, Configuration: &topology.Configuration{Policy: topology.Policy{Archive: topology.ArchivePolicy{URL: "s3://bucket"}}},
+			Time: now, Configuration: &topology.View{Configuration: topology.Configuration{Policy: topology.Policy{Archive: topology.ArchivePolicy{URL: "s3://bucket"}}}},
 			primary: &wire.NodeStatus{FreeBytes: example.freeBytes, Primary: &wire.PrimaryStatus{WriteBytesPerSecond: 40e6, Archive: &example.view}},
 		}
 		status.Archive = describeArchive(status)
@@ -54,7 +54,7 @@ func TestMissingLogIsCriticalOnlyIfNoNodeCanUploadIt(t *testing.T) {
 		},
 	} {
 		status := &Status{
-			Configuration: &topology.Configuration{}, Archive: &ArchiveStatus{}, Members: []MemberStatus{{Connected: true, node: node}},
+			Configuration: &topology.View{}, Archive: &ArchiveStatus{}, Members: []MemberStatus{{Connected: true, node: node}},
 			primary: &wire.NodeStatus{Primary: &wire.PrimaryStatus{Archive: &wire.ArchiveStatus{Extent: &wire.ArchiveExtent{Missing: missing}}}},
 		}
 		var findings findingList

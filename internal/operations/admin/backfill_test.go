@@ -11,9 +11,9 @@ import (
 
 // newCoverageStatus has a commit set of east-1, which is incomplete, and east-2, which keeps a detached range.
 func newCoverageStatus() *Status {
-	status := &Status{MinSavedOffset: 1000, Configuration: &topology.Configuration{
+	status := &Status{MinSavedOffset: 1000, Configuration: &topology.View{Configuration: topology.Configuration{
 		CommitSet: []topology.Process{{Member: 1}, {Member: 2}}, Policy: topology.Policy{SyncStandbys: 1},
-	}}
+	}}}
 	for index, stored := range []topology.Copy{
 		{Member: 1, Ranges: ids.RangeSet{newRange(900, 1000)}, Saved: newRange(0, 1000).End},
 		{Member: 2, Ranges: ids.RangeSet{newRange(100, 300), newRange(600, 1000)}, Saved: newRange(0, 1000).End, PolicyStart: newRange(0, 600).End},

@@ -80,7 +80,7 @@ func (l *findingList) checkLag(member *MemberStatus, maxLag time.Duration) {
 
 // CheckWitnessPlacement warns of too few or badly spread witnesses. It
 // counts learners too, since they are about to vote.
-func CheckWitnessPlacement(configuration *topology.Configuration) []Finding {
+func CheckWitnessPlacement(configuration *topology.View) []Finding {
 	const addCommand = "epochlog witness add NAME --site SITE --address HOST:PORT"
 	var findings findingList
 	total := len(configuration.Witnesses)
@@ -140,7 +140,7 @@ func (l *findingList) checkCertificates(status *Status, options CheckOptions) {
 }
 
 // checkContext warns well before the last address that a context lists is gone.
-func (l *findingList) checkContext(configuration *topology.Configuration, clientContext *config.Context) {
+func (l *findingList) checkContext(configuration *topology.View, clientContext *config.Context) {
 	seeds, current := slices.Concat(clientContext.Nodes, clientContext.Witnesses), listEndpoints(configuration)
 	staleCount := 0
 	for _, seed := range seeds {

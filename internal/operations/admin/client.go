@@ -60,7 +60,7 @@ type Client struct {
 
 	mutex sync.Mutex
 	// configuration is the newest one seen. Its addresses replace the seeds.
-	configuration *topology.Configuration
+	configuration *topology.View
 	// abandonedTerms holds, by name, the forced term of each node that reports its configuration as abandoned.
 	abandonedTerms map[string]ids.Term
 }
@@ -109,10 +109,10 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // LearnConfiguration offers the client a committed configuration, which may be
 // nil, and returns the newest one that the client knows.
-func (c *Client) LearnConfiguration(offered *topology.Configuration) *topology.Configuration {
+func (c *Client) LearnConfiguration(offered *topology.View) *topology.View {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if offered == nil || offered.Cluster != c.cluster {
+	if offered == nil || offered.ClusterID != c.cluster {
 		return c.configuration
 	}
 	c.revocations.Merge(offered.Revocations)
@@ -138,13 +138,13 @@ func (c *Client) recordAbandonment(node *wire.NodeStatus) {
 }
 
 // isAbandoned reports whether configuration, which may be nil, has the forced term of an abandoned node.
-func (c *Client) isAbandoned(configuration *topology.Configuration) bool {
+func (c *Client) isAbandoned(configuration *topology.View) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.isAbandonedLocked(configuration)
 }
 
-func (c *Client) isAbandonedLocked(configuration *topology.Configuration) bool {
+func (c *Client) isAbandonedLocked(configuration *topology.View) bool {
 	return configuration != nil && slices.Contains(slices.Collect(maps.Values(c.abandonedTerms)), configuration.ForcedTerm)
 }
 

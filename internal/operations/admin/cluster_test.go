@@ -33,7 +33,7 @@ var savedPoint = ids.Point{Position: 10 * units.GiB, Offset: 10_000_000}
 // under synctest. It starts healthy, with main-1 as the primary.
 type fakeCluster struct {
 	t             *testing.T
-	configuration *topology.Configuration
+	configuration *topology.View
 	processes     map[string]*fakeProcess
 }
 
@@ -195,7 +195,7 @@ func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 // fakeCommitter decides changes as a witness does, without Raft.
 type fakeCommitter struct {
 	mutex         sync.Mutex
-	configuration *topology.Configuration
+	configuration *topology.View
 	// beforeCommit, if set, runs once, between a dry run and its commit.
 	beforeCommit func()
 }

@@ -119,7 +119,7 @@ func (r *statusRound) hasReplies(endpoints []wire.Endpoint) bool {
 	})
 }
 
-func (r *statusRound) finish(configuration *topology.Configuration) (*Status, error) {
+func (r *statusRound) finish(configuration *topology.View) (*Status, error) {
 	if configuration != nil {
 		return buildStatus(configuration, r.replies, time.Now()), nil
 	}
@@ -158,7 +158,7 @@ func (c *Client) fetchProcessStatus(ctx context.Context, timeout time.Duration, 
 	return process, nil
 }
 
-func listEndpoints(configuration *topology.Configuration) []wire.Endpoint {
+func listEndpoints(configuration *topology.View) []wire.Endpoint {
 	if configuration == nil {
 		return nil
 	}
@@ -166,7 +166,7 @@ func listEndpoints(configuration *topology.Configuration) []wire.Endpoint {
 }
 
 // ListWitnessEndpoints returns where the witnesses of configuration are.
-func ListWitnessEndpoints(configuration *topology.Configuration) []wire.Endpoint {
+func ListWitnessEndpoints(configuration *topology.View) []wire.Endpoint {
 	var endpoints []wire.Endpoint
 	for _, witness := range configuration.Witnesses {
 		endpoints = append(endpoints, wire.Endpoint{Name: witness.Name, Address: witness.Address})
@@ -175,7 +175,7 @@ func ListWitnessEndpoints(configuration *topology.Configuration) []wire.Endpoint
 }
 
 // ListNodeEndpoints returns where the data nodes of configuration are.
-func ListNodeEndpoints(configuration *topology.Configuration) []wire.Endpoint {
+func ListNodeEndpoints(configuration *topology.View) []wire.Endpoint {
 	var endpoints []wire.Endpoint
 	for _, member := range configuration.Members {
 		endpoints = append(endpoints, wire.Endpoint{Name: member.Name, Address: member.Address})
@@ -185,7 +185,7 @@ func ListNodeEndpoints(configuration *topology.Configuration) []wire.Endpoint {
 
 // GetConfiguration returns the newest configuration that a majority of the
 // witnesses knows or, without one, that any process knows.
-func (c *Client) GetConfiguration(ctx context.Context) (*topology.Configuration, error) {
+func (c *Client) GetConfiguration(ctx context.Context) (*topology.View, error) {
 	status, err := c.collectWitnessStatus(ctx)
 	if err != nil {
 		return nil, err

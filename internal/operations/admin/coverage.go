@@ -34,19 +34,19 @@ func (s *Status) listCopies(subject ids.MemberID) []topology.Copy {
 
 // attachCopies returns change with the evidence on which topology.Apply decides
 // whether it removes a last copy.
-func attachCopies(status *Status, configuration *topology.Configuration, change topology.Change) topology.Change {
+func attachCopies(status *Status, configuration *topology.View, change topology.Change) topology.Change {
 	subject, _ := configuration.FindHistorySubject(change)
 	change.Copies = configuration.SelectEvidence(change, status.listCopies(subject))
 	return change
 }
 
-func findHistoryLoss(status *Status, configuration *topology.Configuration, change topology.Change) ids.RangeSet {
+func findHistoryLoss(status *Status, configuration *topology.View, change topology.Change) ids.RangeSet {
 	return configuration.FindHistoryLoss(attachCopies(status, configuration, change))
 }
 
 // hasFullEvidence reports whether no further answer could alter what change does to history. The
 // subject of a removal or a shorter window may still answer for as long as the primary is connected to it.
-func hasFullEvidence(status *Status, configuration *topology.Configuration, change topology.Change) bool {
+func hasFullEvidence(status *Status, configuration *topology.View, change topology.Change) bool {
 	if len(findHistoryLoss(status, configuration, change)) > 0 {
 		return false
 	}
@@ -72,7 +72,7 @@ func describeMissingHistory(member *MemberStatus) string {
 }
 
 // listMembersKeeping returns the members whose own window outlasts the trim of offset.
-func listMembersKeeping(configuration *topology.Configuration, offset ids.Offset) (names []string) {
+func listMembersKeeping(configuration *topology.View, offset ids.Offset) (names []string) {
 	for index := range configuration.Members {
 		if member := &configuration.Members[index]; configuration.GetTrimOffset(member) < offset {
 			names = append(names, member.Name)

@@ -166,7 +166,7 @@ func (p planner) findDroppedSource() string {
 }
 
 // assessDatabase waits until the database of a committed change is attached.
-func assessDatabase(status *Status, committed *topology.Configuration) Progress {
+func assessDatabase(status *Status, committed *topology.View) Progress {
 	adoption := assessAdoption(status, committed.Epoch)
 	switch {
 	case !status.Configuration.Database.IsEqual(committed.Database):

@@ -124,7 +124,7 @@ func isPrimaryIsolated(status *Status) bool {
 func hasRecentStandby(status *Status) bool {
 	return slices.ContainsFunc(status.Members, func(member MemberStatus) bool {
 		return member.node != nil && member.Name != status.Primary && member.Role == topology.RoleSync &&
-			member.node.Lag.Staleness < status.Configuration.Policy.FailureTimeout+time.Second
+			member.node.Lag.Staleness < status.Configuration.FailureTimeout+time.Second
 	})
 }
 
@@ -166,7 +166,7 @@ func (l *findingList) diagnoseFailover(status *Status) {
 		return
 	}
 	l.add(SeverityCritical, "no_primary", "", "%s; the witnesses appoint a successor once a majority has not reached it for %s",
-		status.Reason, status.Configuration.Policy.FailureTimeout)
+		status.Reason, status.Configuration.FailureTimeout)
 }
 
 func (l *findingList) diagnoseWitnesses(status *Status) {

@@ -26,7 +26,7 @@ func diagnoseDurability(status *Status, replies replySet) []Finding {
 }
 
 // CheckCopyCount warns if a record is saved once it is on a single disk.
-func CheckCopyCount(configuration *topology.Configuration) []Finding {
+func CheckCopyCount(configuration *topology.View) []Finding {
 	var findings findingList
 	if configuration.Policy.SyncStandbys == 0 {
 		command := "epochlog policy set sync_standbys 1"

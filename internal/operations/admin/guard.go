@@ -13,7 +13,7 @@ import (
 
 // listUsableMembers returns the members of configuration that could be in its
 // commit set now.
-func listUsableMembers(status *Status, configuration *topology.Configuration) []string {
+func listUsableMembers(status *Status, configuration *topology.View) []string {
 	var names []string
 	for _, member := range configuration.Members {
 		isEligible := member.SyncEligible || member.ID == configuration.Primary().Member
@@ -35,13 +35,13 @@ func isAvailable(status *Status, member *MemberStatus) bool {
 
 // countSpareMembers returns the usable members in excess of the commit set's
 // size. It is negative if the synchronous set cannot be met.
-func countSpareMembers(status *Status, configuration *topology.Configuration) int {
+func countSpareMembers(status *Status, configuration *topology.View) int {
 	return len(listUsableMembers(status, configuration)) - configuration.Policy.SyncStandbys - 1
 }
 
 // findObstacle returns why change, which turns previous into next, must be
 // refused, or "" if it is safe.
-func findObstacle(status *Status, change topology.Change, previous, next *topology.Configuration) string {
+func findObstacle(status *Status, change topology.Change, previous, next *topology.View) string {
 	if change.Kind.IsOverride() {
 		return ""
 	}
@@ -59,17 +59,17 @@ func findObstacle(status *Status, change topology.Change, previous, next *topolo
 
 // isDecided reports whether a partial status already shows that the change is
 // safe and can be planned, so that a frozen process need not delay it.
-func isDecided(status *Status, change topology.Change, previous, next *topology.Configuration) bool {
+func isDecided(status *Status, change topology.Change, previous, next *topology.View) bool {
 	return status.primary != nil && !change.Kind.IsOverride() && countSpareMembers(status, next) >= 0 && findObstacle(status, change, previous, next) == "" &&
 		hasFullEvidence(status, previous, change)
 }
 
 // isRefused reports whether status lacks an answer without which the guards or the witness refuse change.
-func isRefused(status *Status, change topology.Change, previous, next *topology.Configuration) bool {
+func isRefused(status *Status, change topology.Change, previous, next *topology.View) bool {
 	return findObstacle(status, change, previous, next) != "" || !change.AllowHistoryLoss && len(findHistoryLoss(status, previous, change)) > 0
 }
 
-func findSwitchoverObstacle(status *Status, next *topology.Configuration) string {
+func findSwitchoverObstacle(status *Status, next *topology.View) string {
 	if status.primary == nil {
 		return fmt.Sprintf("a switchover needs the primary's consent, but %s", status.Reason)
 	}

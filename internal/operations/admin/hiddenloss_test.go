@@ -11,7 +11,7 @@ import (
 func TestLossOfHiddenRecordsIsAFinding(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	loss := topology.Loss{Hidden: []topology.OffsetRange{{First: 900, End: 950}}, Time: now}
-	status := &Status{Time: now, Configuration: &topology.Configuration{Losses: []topology.Loss{loss}}}
+	status := &Status{Time: now, Configuration: &topology.View{Configuration: topology.Configuration{Losses: []topology.Loss{loss}}}}
 	var findings findingList
 	findings.diagnoseLosses(status)
 	if len(findings) != 1 || findings[0].Code != "history_lost" || !strings.Contains(findings[0].Message, "offsets 900 to 949") {

@@ -44,7 +44,7 @@ func describeLivePrimary(status *Status) string {
 // isPrimaryStopped reports whether the appointed process is known to have ended.
 func isPrimaryStopped(status *Status, primary *MemberStatus) bool {
 	if primary.node != nil {
-		return primary.node.Report.Process.Boot != status.Configuration.Primary().Boot
+		return !primary.node.Report.Process.IsSameOpening(status.Configuration.Primary())
 	}
 	return primary.Detail == syscall.ECONNREFUSED.Error()
 }

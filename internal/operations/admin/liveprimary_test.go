@@ -32,7 +32,7 @@ func TestOverrideWarnsUnlessThePrimaryHasStopped(t *testing.T) {
 		"refuses to accept": {func(status *Status) { status.Members[0].Detail = syscall.ECONNREFUSED.Error() }, ""},
 	} {
 		status := &Status{
-			Primary: "main-1", Configuration: &topology.Configuration{CommitSet: []topology.Process{{Boot: "appointed"}}},
+			Primary: "main-1", Configuration: &topology.View{Configuration: topology.Configuration{CommitSet: []topology.Process{{Boot: "appointed"}}}},
 			Members:   []MemberStatus{{Name: "main-1"}, {Name: "east-1", node: &wire.NodeStatus{}, LagSeconds: new(600.0)}},
 			Witnesses: []WitnessStatus{{Name: "w1", Voting: true, report: &witness.Status{PrimaryUnreachable: "no reply"}}},
 		}

@@ -38,7 +38,7 @@ type Outcome struct {
 	// Evidence is what a failover override appoints a primary on.
 	Evidence *witness.Evidence `json:"evidence,omitempty"`
 	// Configuration is the configuration of Epoch.
-	Configuration *topology.Configuration `json:"configuration,omitempty"`
+	Configuration *topology.View `json:"configuration,omitempty"`
 }
 
 // SitePlan is one site after a change.
@@ -61,7 +61,7 @@ type planner struct {
 	*Outcome
 	status         *Status
 	change         topology.Change
-	previous, next *topology.Configuration
+	previous, next *topology.View
 }
 
 // buildOutcome needs no status if result.AlreadyDone.

@@ -20,7 +20,7 @@ type RestoreSource struct {
 }
 
 // FetchConfiguration returns the configuration of source, or a *topology.RefusalError.
-func (c *Client) FetchConfiguration(ctx context.Context, source RestoreSource) (*topology.Configuration, error) {
+func (c *Client) FetchConfiguration(ctx context.Context, source RestoreSource) (*topology.View, error) {
 	if err := topology.ValidateAddress(source.Node.Address); err != nil {
 		return nil, topology.Refuse("%v", err)
 	}
@@ -93,7 +93,7 @@ func planRestore(status *Status, allowsDataLoss bool) (*Outcome, error) {
 }
 
 // listMembersOfOtherOverrides returns the reachable members whose forced term configuration does not include.
-func listMembersOfOtherOverrides(status *Status, configuration *topology.Configuration) (names []string) {
+func listMembersOfOtherOverrides(status *Status, configuration *topology.View) (names []string) {
 	for _, member := range status.Members {
 		if member.node != nil && !configuration.IncludesForcedTerm(member.node.Report.ForcedTerm) {
 			names = append(names, member.Name)

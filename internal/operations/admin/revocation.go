@@ -20,7 +20,7 @@ const (
 )
 
 // guardRevocation refuses to revoke the requester's own certificate, or one that a reachable member or witness presents.
-func (c *Client) guardRevocation(ctx context.Context, change topology.Change, configuration *topology.Configuration) error {
+func (c *Client) guardRevocation(ctx context.Context, change topology.Change, configuration *topology.View) error {
 	serial, isSerial := topology.NormalizeSerial(change.Revocation.Serial)
 	if isSerial && serial == change.Certificate || !isSerial && change.Revocation.Name == change.Actor {
 		return topology.Refuse("this would revoke the certificate that you are using; run `epochlog cert renew %s`, then `epochlog cert revoke --serial %s`",
@@ -70,7 +70,7 @@ func refusePresenter(name string) error {
 
 // FindPresenter returns the name of a reachable member or witness that presents the certificate
 // with the given serial number, or "".
-func (c *Client) FindPresenter(ctx context.Context, configuration *topology.Configuration, serial string) string {
+func (c *Client) FindPresenter(ctx context.Context, configuration *topology.View, serial string) string {
 	ctx, cancel := context.WithTimeout(ctx, presenterTimeout)
 	defer cancel()
 	c.GetHTTPClient().CloseIdleConnections() // They keep the certificate of their handshake.

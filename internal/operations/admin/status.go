@@ -28,8 +28,8 @@ type ProcessStatus struct {
 	MemoryBacked bool `json:"memory_backed,omitempty"`
 	// Configuration is the newest one that the process knows. It is omitted if
 	// there is none, if it is abandoned, or if the caller already knows its epoch.
-	Configuration *topology.Configuration `json:"configuration,omitempty"`
-	Node          *wire.NodeStatus        `json:"node,omitempty"`
+	Configuration *topology.View   `json:"configuration,omitempty"`
+	Node          *wire.NodeStatus `json:"node,omitempty"`
 	// Receivers lists the PostgreSQL receivers that report to a node, or run in it.
 	Receivers []wire.ReceiverStatus `json:"receivers,omitempty"`
 	// Bounds is set only if the process confirmed, after the request arrived,
@@ -84,7 +84,7 @@ type Status struct {
 	Findings []Finding `json:"findings"`
 
 	// Configuration is the configuration of Epoch.
-	Configuration *topology.Configuration `json:"-"`
+	Configuration *topology.View `json:"-"`
 	// primary is the report of the process that leads Term, or nil.
 	primary *wire.NodeStatus
 	// isAppointeeFull is true if the process that is appointed for Term does not lead it yet, and has no free space.
@@ -196,7 +196,7 @@ func (s *Status) findStandbyView(id ids.MemberID) *wire.StandbyStatus {
 }
 
 // countVoting returns how many voters of configuration can vote now.
-func (s *Status) countVoting(configuration *topology.Configuration) int {
+func (s *Status) countVoting(configuration *topology.View) int {
 	count := 0
 	for _, witness := range configuration.Witnesses {
 		if found := s.FindWitness(witness.Name); found != nil && found.Voting && !witness.Learner {

@@ -114,7 +114,7 @@ func newPending(format string, values ...any) Progress {
 
 // assessProgress compares a status with the goal of change, whose result was
 // committed. The status is never of an earlier epoch than committed.
-func assessProgress(status *Status, change topology.Change, committed *topology.Configuration) Progress {
+func assessProgress(status *Status, change topology.Change, committed *topology.View) Progress {
 	switch change.Kind {
 	case topology.KindAddStandby:
 		return assessJoin(status, change.Member.Name)
@@ -218,7 +218,7 @@ func assessJoin(status *Status, name string) Progress {
 	return progress
 }
 
-func assessRemoval(status *Status, name string, committed *topology.Configuration) Progress {
+func assessRemoval(status *Status, name string, committed *topology.View) Progress {
 	if member := status.FindMember(name); member != nil && member.Retiring {
 		switch {
 		case !status.Configuration.IsInCommitSet(member.ID), status.isHistoryBeingCopied():
@@ -256,7 +256,7 @@ func assessNewWitness(status *Status, name string) Progress {
 	}
 }
 
-func assessSwitchover(status *Status, committed *topology.Configuration) Progress {
+func assessSwitchover(status *Status, committed *topology.View) Progress {
 	target := committed.FindMember(committed.SwitchoverTarget)
 	switch {
 	case target == nil || status.Configuration.Primary().Member == target.ID:

@@ -69,7 +69,7 @@ func findUnclaimedLog(ctx context.Context, snapshot *archive.Snapshot, startOffs
 const maxInheritedAge = 100 * 365 * 24 * time.Hour
 
 // inheritWindowStarts keeps the windows of genesis from covering log that the lost cluster had trimmed, or released by age.
-func inheritWindowStarts(ctx context.Context, genesis *topology.Configuration, snapshot *archive.Snapshot) error {
+func inheritWindowStarts(ctx context.Context, genesis *topology.View, snapshot *archive.Snapshot) error {
 	trimOffset, err := snapshot.ReadNodeTrimOffset(ctx)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -41,7 +42,7 @@ const (
 
 // Cluster is what Init wrote.
 type Cluster struct {
-	Genesis *topology.Configuration
+	Genesis *topology.View
 	// Bundles has the data nodes, the witnesses, and then the first admin.
 	Bundles []Bundle
 }
@@ -63,7 +64,7 @@ func InitWithAuthority(description *config.Topology, directory string, rootsPEM 
 }
 
 // createCluster gives every data node firstBatches, which may be empty, as its log.
-func createCluster(description *config.Topology, genesis *topology.Configuration, firstBatches []byte, directory string, rootsPEM []byte) (*Cluster, error) {
+func createCluster(description *config.Topology, genesis *topology.View, firstBatches []byte, directory string, rootsPEM []byte) (*Cluster, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
@@ -87,7 +88,7 @@ func createCluster(description *config.Topology, genesis *topology.Configuration
 	return &Cluster{Genesis: genesis, Bundles: bundles}, nil
 }
 
-func buildGenesis(description *config.Topology) (*topology.Configuration, error) {
+func buildGenesis(description *config.Topology) (*topology.View, error) {
 	if description.Policy.History == (topology.HistoryWindow{}) {
 		return nil, errors.New(`the history window has no default: set one of history_bytes = "500GiB", history_age = "7d" or history_until_trim = true in [policy]`)
 	}
@@ -107,7 +108,12 @@ func buildGenesis(description *config.Topology) (*topology.Configuration, error)
 	for _, node := range description.Witnesses {
 		witnesses = append(witnesses, topology.Witness{Name: node.Name, Site: node.Site, Address: node.Address})
 	}
-	return topology.NewGenesis(ids.NewClusterID(), members, witnesses, description.Policy)
+	genesis, err := topology.NewGenesis(ids.NewClusterID(), members, witnesses, description.Policy)
+	if err != nil {
+		return nil, err
+	}
+	genesis.FailureTimeout = cmp.Or(description.FailureTimeout, genesis.FailureTimeout)
+	return genesis, genesis.Validate()
 }
 
 // listNewPaths returns the paths that Init creates, the authority first, if none of them exists.
@@ -128,9 +134,9 @@ func listNewPaths(description *config.Topology, directory string) ([]string, err
 }
 
 // writeCluster writes the context last, so that its presence shows that the rest is complete.
-func writeCluster(description *config.Topology, genesis *topology.Configuration, firstBatches []byte, directory string, rootsPEM []byte) ([]Bundle, error) {
+func writeCluster(description *config.Topology, genesis *topology.View, firstBatches []byte, directory string, rootsPEM []byte) ([]Bundle, error) {
 	context := &config.Context{
-		Cluster: genesis.Cluster, AuthorityDirectory: filepath.Join(directory, authorityDirectoryName),
+		Cluster: genesis.ClusterID, AuthorityDirectory: filepath.Join(directory, authorityDirectoryName),
 		TLS:   getTLSFiles(filepath.Join(directory, AdminName)),
 		Nodes: listEndpoints(description.Nodes), Witnesses: listEndpoints(description.Witnesses),
 	}

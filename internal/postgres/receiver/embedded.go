@@ -25,7 +25,7 @@ const (
 
 // Host is the data node in which RunEmbedded runs. node.Replica documents the methods.
 type Host interface {
-	GetConfiguration() *topology.Configuration
+	GetConfiguration() *topology.View
 	GetLocation() wire.Location
 	SubscribeToLocation() <-chan struct{}
 
@@ -59,7 +59,7 @@ func findDuty(host Host, name string) duty {
 		return duty{}
 	}
 	policy := &configuration.Policy
-	return duty{configuration.Database, host.GetLocation().IsPrimary, policy.WANCompression, max(policy.FailureTimeout, pgserver.MinEmbeddedTimeout)}
+	return duty{configuration.Database, host.GetLocation().IsPrimary, policy.WANCompression, max(configuration.FailureTimeout, pgserver.MinEmbeddedTimeout)}
 }
 
 func (d duty) isEqual(other duty) bool {

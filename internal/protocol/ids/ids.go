@@ -4,8 +4,11 @@ package ids
 
 import "crypto/rand"
 
-// Epoch numbers a configuration. Every committed change adds one.
+// Epoch numbers the configurations of one log. Every committed change adds one.
 type Epoch uint64
+
+// ClusterEpoch numbers the records of the cluster. It increases, but not by one.
+type ClusterEpoch uint64
 
 // Term is the epoch in which a primary was appointed. Replication is fenced by
 // term, so a change that keeps the primary never touches the write path.
@@ -48,6 +51,9 @@ type ClusterID string
 
 // BootID identifies one start of a process.
 type BootID string
+
+// Incarnation counts the earlier openings of a replica by one process.
+type Incarnation uint64
 
 // DiskID identifies one data directory of a node. An emptied directory gets a new one, and an old image has the same.
 type DiskID string

@@ -109,7 +109,7 @@ func (c *Cluster) learnLocation(now time.Time, location *wire.Location) {
 
 // forgetTerm abandons the view's override, if the view is of term, and lets a location of a lower epoch replace it.
 // confirmed is what a majority of the witnesses follow instead, or nil.
-func (c *Cluster) forgetTerm(term ids.Term, confirmed *topology.Configuration) {
+func (c *Cluster) forgetTerm(term ids.Term, confirmed *topology.View) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if next := *c.view.Load(); next.Term == term {
@@ -148,7 +148,7 @@ func (v *View) HasProcess(name string) bool {
 func (v *View) HasPrimary(name string) bool { return len(v.Members) > 0 && v.Members[0].Name == name }
 
 func (v *View) getFailureTimeout() time.Duration {
-	return cmp.Or(v.FailureTimeout, topology.NewPolicy(topology.HistoryWindow{}).FailureTimeout)
+	return cmp.Or(v.FailureTimeout, topology.DefaultFailureTimeout)
 }
 
 // getRank returns the index of a node in Candidates, or their count.

@@ -22,20 +22,20 @@ const (
 )
 
 // HandleConfiguration applies the answer to Driver.FetchConfiguration, or any other committed configuration.
-func (s *Session) HandleConfiguration(configuration *topology.Configuration) {
+func (s *Session) HandleConfiguration(configuration *topology.View) {
 	now := s.driver.ReadClock()
 	s.cluster.LearnConfiguration(now, configuration)
 	s.reconcile(now)
 }
 
 // LearnConfiguration adopts a committed configuration if it is newer than the view. Each Session acts on it at its next event.
-func (c *Cluster) LearnConfiguration(now time.Time, configuration *topology.Configuration) {
+func (c *Cluster) LearnConfiguration(now time.Time, configuration *topology.View) {
 	c.learnLocation(now, new(wire.NewLocation(configuration)))
 }
 
 // MayBeAbandonedBy reports whether configuration has an override that v lacks, and no higher epoch with which to replace v.
 // It is also true of an override that v has abandoned, since the witnesses can be restored to it.
-func (v *View) MayBeAbandonedBy(configuration *topology.Configuration) bool {
+func (v *View) MayBeAbandonedBy(configuration *topology.View) bool {
 	if configuration.Epoch > v.Epoch {
 		return v.hasAbandoned(configuration.ListForcedTerms())
 	}
@@ -45,10 +45,10 @@ func (v *View) MayBeAbandonedBy(configuration *topology.Configuration) bool {
 // HandleLinearizableReads takes one result, or nil, for each of view.Witnesses, from reads that started after view was adopted.
 // It leaves view for a lower epoch only if most of them follow another override. Any fewer could be
 // part of a site that view's override abandoned, whose primary would acknowledge appends that are lost.
-func (s *Session) HandleLinearizableReads(view *View, results []*topology.Configuration) {
-	results = slices.DeleteFunc(slices.Clone(results), func(result *topology.Configuration) bool { return result == nil || !view.MayBeAbandonedBy(result) })
+func (s *Session) HandleLinearizableReads(view *View, results []*topology.View) {
+	results = slices.DeleteFunc(slices.Clone(results), func(result *topology.View) bool { return result == nil || !view.MayBeAbandonedBy(result) })
 	if 2*len(results) > len(view.Witnesses) {
-		confirmed := slices.MaxFunc(results, func(a, b *topology.Configuration) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		confirmed := slices.MaxFunc(results, func(a, b *topology.View) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		s.cluster.forgetTerm(view.Term, confirmed)
 		s.HandleConfiguration(confirmed)
 	}

@@ -165,19 +165,19 @@ func TestSessionLeavesAnAbandonedTermForALowerOne(t *testing.T) {
 // The node that reported term 90 never answers again, so it cannot report that term as abandoned.
 func TestSessionLeavesAnAbandonedTermWhoseNodesAreUnreachable(t *testing.T) {
 	current := wire.Endpoint{Name: "current"}
-	newConfiguration := func(forcedTerm ids.Term) *topology.Configuration {
-		return &topology.Configuration{Epoch: 50, Term: 50, ForcedTerm: forcedTerm, CommitSet: []topology.Process{{Member: 1}}, Members: []topology.Member{{ID: 1, Name: current.Name}}}
+	newConfiguration := func(forcedTerm ids.Term) *topology.View {
+		return &topology.View{Configuration: topology.Configuration{Epoch: 50, Term: 50, ForcedTerm: forcedTerm, CommitSet: []topology.Process{{Member: 1}}, Members: []topology.Member{{ID: 1, Name: current.Name}}}}
 	}
 	separate, rolledBack, forcedTerms := newConfiguration(50), newConfiguration(20), []ids.Term{0, 20, 90}
 	for name, test := range map[string]struct {
 		forcedTerms []ids.Term
-		results     []*topology.Configuration
+		results     []*topology.View
 		isAbandoned bool
 	}{
-		"a majority follows another override": {forcedTerms, []*topology.Configuration{separate, nil, separate, separate}, true},
-		"half follow another override":        {forcedTerms, []*topology.Configuration{separate, nil, separate, rolledBack}, false},
-		"the witnesses were rolled back":      {forcedTerms, []*topology.Configuration{rolledBack, rolledBack, rolledBack}, false},
-		"the node is of an earlier release":   {nil, []*topology.Configuration{separate, separate, separate}, false},
+		"a majority follows another override": {forcedTerms, []*topology.View{separate, nil, separate, separate}, true},
+		"half follow another override":        {forcedTerms, []*topology.View{separate, nil, separate, rolledBack}, false},
+		"the witnesses were rolled back":      {forcedTerms, []*topology.View{rolledBack, rolledBack, rolledBack}, false},
+		"the node is of an earlier release":   {nil, []*topology.View{separate, separate, separate}, false},
 	} {
 		f := newFixture(t)
 		f.HandleConnected(f.opened[0])
@@ -197,17 +197,17 @@ func TestSessionLeavesAnAbandonedTermWhoseNodesAreUnreachable(t *testing.T) {
 
 // A cut-off primary of the abandoned override still leads, with the higher term.
 func TestSessionReturnsToAnAbandonedOverrideOnlyIfTheWitnessesDo(t *testing.T) {
-	newConfiguration := func(term ids.Term, primary string) *topology.Configuration {
-		return &topology.Configuration{
+	newConfiguration := func(term ids.Term, primary string) *topology.View {
+		return &topology.View{Configuration: topology.Configuration{
 			Epoch: ids.Epoch(term), Term: term, ForcedTerm: term, EarlierForcedTerms: []ids.Term{0},
 			CommitSet: []topology.Process{{Member: 1}}, Members: []topology.Member{{ID: 1, Name: primary}},
-		}
+		}}
 	}
 	abandoned, current := newConfiguration(90, testEndpoint.Name), newConfiguration(50, "current")
 	location := wire.NewLocation(abandoned)
 	location.IsPrimary, location.MaxRecordBytes, location.Witnesses = true, 1<<20, make([]wire.Endpoint, 1)
 	for name, abandon := range map[string]func(*fixture){
-		"the witnesses": func(f *fixture) { f.HandleLinearizableReads(f.cluster.GetView(), []*topology.Configuration{current}) },
+		"the witnesses": func(f *fixture) { f.HandleLinearizableReads(f.cluster.GetView(), []*topology.View{current}) },
 		"a node":        func(f *fixture) { f.HandleLocation(f.opened[0], &wire.Location{Term: 90, IsAbandoned: true}) },
 	} {
 		f := newFixture(t)
@@ -224,7 +224,7 @@ func TestSessionReturnsToAnAbandonedOverrideOnlyIfTheWitnessesDo(t *testing.T) {
 		require.Equal(t, "term after the proof by "+name, f.cluster.GetView().Term, 50)
 		require.Equal(t, "whether appends go to the primary of term 90 after the proof by "+name, f.active == link, false)
 
-		f.HandleLinearizableReads(f.cluster.GetView(), []*topology.Configuration{abandoned})
+		f.HandleLinearizableReads(f.cluster.GetView(), []*topology.View{abandoned})
 		f.advanceClock(time.Second)
 		link = f.findLink(testEndpoint.Name)
 		f.HandleConnected(link)

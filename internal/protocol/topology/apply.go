@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
 // Limits on a configuration and on a change. They bound the size of an
@@ -35,28 +37,20 @@ func Refuse(format string, arguments ...any) error {
 	return &RefusalError{Reason: fmt.Sprintf(format, arguments...)}
 }
 
-// rule edits a private copy of the configuration whose Epoch is still the old one.
-type rule struct {
+// rule edits a private copy of the records, whose epochs are still the old ones.
+type rule[Record any] struct {
 	origin Origin
-	apply  func(*Configuration, Change) error
+	apply  func(*Record, Change) error
 }
 
-var rules = map[Kind]rule{
-	KindAddStandby:        {OriginOperator, addStandby},
+// logRules use only the log's record.
+var logRules = map[Kind]rule[Configuration]{
 	KindRemoveStandby:     {OriginOperator, removeStandby},
-	KindResyncStandby:     {OriginOperator, resyncStandby},
-	KindAddWitness:        {OriginOperator, addWitness},
-	KindRemoveWitness:     {OriginOperator, removeWitness},
-	KindSetPolicy:         {OriginOperator, setPolicy},
 	KindSetMember:         {OriginOperator, setMember},
 	KindTrim:              {OriginOperator, trimHistory},
 	KindRequestSwitchover: {OriginOperator, requestSwitchover},
-	KindPauseFailover:     {OriginOperator, pauseFailover},
 	KindSetDatabase:       {OriginOperator, setDatabase},
 	KindSkipArchive:       {OriginOperator, skipArchive},
-	KindRevoke:            {OriginOperator, revokeCertificate},
-	KindTrustDisks:        {OriginOperator, appointBestLog},
-	KindAllowDataLoss:     {OriginOperator, appointBestLog},
 	KindTrustOffsets:      {OriginOperator, trustOffsets},
 
 	KindSetCommitSet:        {OriginPrimary, setCommitSet},
@@ -77,6 +71,19 @@ var rules = map[Kind]rule{
 
 	KindSettleArchiveRelease: {OriginPrimary, settleArchiveRelease},
 	KindSetArchiveSuspects:   {OriginPrimary, setArchiveSuspects},
+}
+
+// viewRules also read or edit the cluster's record.
+var viewRules = map[Kind]rule[View]{
+	KindAddStandby:    {OriginOperator, addStandby},
+	KindResyncStandby: {OriginOperator, resyncStandby},
+	KindAddWitness:    {OriginOperator, addWitness},
+	KindRemoveWitness: {OriginOperator, removeWitness},
+	KindSetPolicy:     {OriginOperator, setPolicy},
+	KindPauseFailover: {OriginOperator, pauseFailover},
+	KindRevoke:        {OriginOperator, revokeCertificate},
+	KindTrustDisks:    {OriginOperator, appointBestLog},
+	KindAllowDataLoss: {OriginOperator, appointBestLog},
 
 	KindFailover:       {OriginWitness, failOver},
 	KindRecover:        {OriginWitness, appointBestLog},
@@ -85,15 +92,22 @@ var rules = map[Kind]rule{
 	KindReadmitWitness: {OriginWitness, readmitWitness},
 }
 
-// Apply returns the configuration that follows current once change is
-// committed. It is pure, and never modifies its arguments. It returns
-// ErrAlreadyDone or a *RefusalError if there is no such configuration.
-func Apply(current *Configuration, change Change) (*Configuration, error) {
-	if err := checkPreconditions(current, change); err != nil {
+func findRule(kind Kind) rule[View] {
+	if found, isLogRule := logRules[kind]; isLogRule {
+		return rule[View]{found.origin, func(c *View, change Change) error { return found.apply(&c.Configuration, change) }}
+	}
+	return viewRules[kind]
+}
+
+// Apply returns the records that follow current once change is committed. The log's epoch always rises, and the cluster's
+// only if its record has changed. Apply is pure, and never modifies its arguments. It returns ErrAlreadyDone or a
+// *RefusalError if there are no such records.
+func Apply(current *View, change Change) (*View, error) {
+	if err := checkPreconditions(&current.Configuration, change); err != nil {
 		return nil, err
 	}
 	next := current.clone()
-	if err := rules[change.Kind].apply(next, change); err != nil {
+	if err := findRule(change.Kind).apply(next, change); err != nil {
 		return nil, err
 	}
 	if err := current.guardHistory(next, change); err != nil {
@@ -104,11 +118,33 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 	}
 	next.Epoch++
 	next.IsAdoption = change.Kind == KindAdopt
-	next.skipLostEpochs(current, change)
-	next.markReusedOffsets(current, change)
-	next.markChangedWindows(current)
-	next.carryBaseline(current, change.Kind)
+	next.skipLostEpochs(&current.Configuration, change)
+	next.markReusedOffsets(&current.Configuration, change)
+	next.markChangedWindows(&current.Configuration)
+	next.carryBaseline(&current.Configuration, change.Kind)
+	if err := next.advanceCluster(&current.Cluster, change.Kind); err != nil {
+		return nil, err
+	}
 	return next, nil
+}
+
+// advanceCluster gives the cluster's record a new epoch if it differs from previous.
+func (c *View) advanceCluster(previous *Cluster, kind Kind) error {
+	if c.Log == ids.DefaultLog {
+		c.updateNodes()
+	}
+	if previous.Equal(&c.Cluster) {
+		return nil
+	}
+	if c.Log != ids.DefaultLog {
+		return refuseClusterChange(kind, c.Log)
+	}
+	c.ClusterEpoch = ids.ClusterEpoch(c.Epoch)
+	return nil
+}
+
+func refuseClusterChange(kind Kind, log ids.LogID) error {
+	return Refuse("this %s change concerns the whole cluster, so it must name the log `default`, not log %d", kind, log)
 }
 
 func checkPreconditions(current *Configuration, change Change) error {
@@ -116,6 +152,8 @@ func checkPreconditions(current *Configuration, change Change) error {
 	switch {
 	case origin == OriginNone:
 		return Refuse("unknown kind of change %.64q", change.Kind)
+	case change.Log != current.Log:
+		return Refuse("the change is for log %d, not for log %d", change.Log, current.Log)
 	case len(change.Reason) > MaxTextBytes:
 		return Refuse("reason has %d bytes; the limit is %d", len(change.Reason), MaxTextBytes)
 	case max(len(change.Request), len(change.Name), len(change.Key), len(change.Value)) > MaxTextBytes:
@@ -137,10 +175,7 @@ func (c *Configuration) clone() *Configuration {
 	next := *c
 	next.CommitSet = slices.Clone(c.CommitSet)
 	next.Members = slices.Clone(c.Members)
-	next.Witnesses = slices.Clone(c.Witnesses)
 	next.Tombstones = slices.Clone(c.Tombstones)
-	next.Revocations = slices.Clone(c.Revocations)
-	next.RemovedWitnesses = slices.Clone(c.RemovedWitnesses)
 	return &next
 }
 

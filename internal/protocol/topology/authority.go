@@ -13,17 +13,17 @@ const IsolationTimeout = 5 * time.Second
 
 // HasProcess reports whether name is a current witness or, if isWitness is false, a
 // current data node. Only those speak for the cluster.
-func (c *Configuration) HasProcess(name string, isWitness bool) bool {
+func (c *Cluster) HasProcess(name string, isWitness bool) bool {
 	if isWitness {
 		return c.FindWitnessByName(name) != nil
 	}
-	return c.FindMemberByName(name) != nil
+	return c.FindNode(name) != nil
 }
 
 // MayBeLaterWitness reports whether a witness that c does not list, and whose
 // certificate was issued at issuedAt, can have been added after c. It is false
 // for every witness that was removed before c.
-func (c *Configuration) MayBeLaterWitness(name string, issuedAt time.Time) bool {
+func (c *Cluster) MayBeLaterWitness(name string, issuedAt time.Time) bool {
 	if c.WitnessRemovedAt.IsZero() { // No removal, or only those of a release that stored no time.
 		return !slices.Contains(c.RemovedWitnesses, name)
 	}
@@ -32,18 +32,18 @@ func (c *Configuration) MayBeLaterWitness(name string, issuedAt time.Time) bool 
 
 // AcceptsEndorsement reports whether signature proves that the witness name was added. It is false if c is nil:
 // a process with an empty disk is a member, so the others would accept from it what an unknown witness had announced.
-func (c *Configuration) AcceptsEndorsement(name string, signature []byte) bool {
+func (c *View) AcceptsEndorsement(name string, signature []byte) bool {
 	return c != nil && len(c.WitnessKey) == ed25519.PublicKeySize && ed25519.Verify(c.WitnessKey, []byte(name), signature)
 }
 
 // WasRemoved reports whether name is that of a remembered removed node or witness.
-func (c *Configuration) WasRemoved(name string) bool {
+func (c *View) WasRemoved(name string) bool {
 	return c.FindTombstone(name) != nil || slices.Contains(c.RemovedWitnesses, name)
 }
 
 // revokeFormerHolder applies the revocation that accompanies the addition of name with
 // a new bundle. Without it, the removed process would be a member again.
-func (c *Configuration) revokeFormerHolder(name string, change Change) error {
+func (c *View) revokeFormerHolder(name string, change Change) error {
 	if change.Revocation == (Revocation{}) || !c.WasRemoved(name) {
 		return nil
 	}
@@ -57,7 +57,7 @@ func (c *Configuration) revokeFormerHolder(name string, change Change) error {
 }
 
 // ListRemovedNames returns the remembered nodes and witnesses that were removed, and not added again.
-func (c *Configuration) ListRemovedNames() []string {
+func (c *View) ListRemovedNames() []string {
 	names := slices.Clone(c.RemovedWitnesses)
 	for _, tombstone := range c.Tombstones {
 		names = append(names, tombstone.Member.Name)

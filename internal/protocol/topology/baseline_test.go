@@ -30,7 +30,7 @@ func TestOnlyALongerWindowNeedsANewBaseline(t *testing.T) {
 		{"new archive", []Change{setPolicy("archive_url", "s3://bucket")}, false, true},
 	} {
 		current := newHistoryConfiguration(t)
-		require.NoError(t, setBaseline(current, Change{}))
+		require.NoError(t, setBaseline(&current.Configuration, Change{}))
 		for _, change := range test.changes {
 			var err error
 			current, err = Apply(current, change)

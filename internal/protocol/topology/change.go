@@ -121,15 +121,15 @@ const (
 )
 
 // GetOrigin returns who may propose changes of this kind.
-func (k Kind) GetOrigin() Origin { return rules[k].origin }
+func (k Kind) GetOrigin() Origin { return findRule(k).origin }
 
 // IsOverride reports whether the kind is an operator's forced appointment.
 func (k Kind) IsOverride() bool { return k == KindTrustDisks || k == KindAllowDataLoss }
 
-// Change is a request to move to the next epoch. Kind selects the fields that
-// apply.
+// Change is a request to move Log to its next epoch. Kind selects the fields that apply.
 type Change struct {
 	Kind    Kind          `json:"kind"`
+	Log     ids.LogID     `json:"log,omitempty"`
 	Request ids.RequestID `json:"request_id,omitempty"`
 	// IfEpoch is the epoch that the change was computed against. Only an
 	// operator may leave it 0, which applies the change to the newest epoch.
@@ -176,7 +176,7 @@ type Change struct {
 	Evidence *Evidence `json:"evidence,omitempty"`
 	// Unreported is set by a witness. It lists the members that may know epochs which the witnesses have lost.
 	Unreported []ids.MemberID `json:"unreported,omitempty"`
-	// WitnessKey is set by a witness, to replace Configuration.WitnessKey.
+	// WitnessKey is set by a witness, to replace Cluster.WitnessKey.
 	WitnessKey ed25519.PublicKey `json:"witness_key,omitempty"`
 }
 
@@ -188,7 +188,7 @@ type Evidence struct {
 	// RecordedSaved is the highest saved offset that the witnesses recorded.
 	RecordedSaved ids.Offset `json:"recorded_saved_offset,omitempty"`
 	// Configuration is the newest one that a data node returned, for KindAdopt.
-	Configuration *Configuration `json:"configuration,omitempty"`
+	Configuration *View `json:"configuration,omitempty"`
 	// SkipsEpochs is true if Configuration was advanced past epochs that the adoption abandons.
 	SkipsEpochs bool `json:"skips_epochs,omitempty"`
 }

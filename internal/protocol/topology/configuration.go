@@ -1,19 +1,16 @@
-// Package topology defines the numbered configuration that the witnesses agree
-// on, and Apply, the pure function that turns one configuration into the next.
 package topology
 
 import (
-	"crypto/ed25519"
 	"slices"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-// Configuration is the cluster at one epoch. It is immutable once built:
+// Configuration is the record of one log at one of its epochs. It is immutable once built:
 // Apply returns a copy, so a pointer to one may be shared freely.
 type Configuration struct {
 	Cluster ids.ClusterID `json:"cluster"`
+	Log     ids.LogID     `json:"log,omitempty"`
 	Epoch   ids.Epoch     `json:"epoch"`
 	// Term is 0 until the first primary is appointed.
 	Term ids.Term `json:"term"`
@@ -21,7 +18,6 @@ type Configuration struct {
 	// succession. Every running process named here holds every saved record.
 	CommitSet  []Process   `json:"commit_set"`
 	Members    []Member    `json:"members"`
-	Witnesses  []Witness   `json:"witnesses"`
 	Tombstones []Tombstone `json:"tombstones,omitempty"`
 	Policy     Policy      `json:"policy"`
 	LogKind    LogKind     `json:"log_kind,omitempty"`
@@ -44,41 +40,36 @@ type Configuration struct {
 	ForcedEnd ids.Point `json:"forced_end,omitzero"`
 	// ForcedTerm is the last term that began by an operator's override. Log of
 	// earlier terms that diverges from it is quarantined, even if it was saved.
-	ForcedTerm          ids.Term  `json:"forced_term,omitempty"`
-	FailoverPausedUntil time.Time `json:"failover_paused_until,omitzero"`
+	ForcedTerm ids.Term `json:"forced_term,omitempty"`
 	// ContinuedTerm, if set, is the term whose primary process went on to lead ForcedTerm, which so gave up only lost epochs.
 	ContinuedTerm ids.Term `json:"continued_term,omitempty"`
 	// EarlierForcedTerms holds the latest earlier values of ForcedTerm, in ascending order. It is never modified.
 	EarlierForcedTerms []ids.Term `json:"earlier_forced_terms,omitempty"`
 	// ReusedOffset, if set, is the first offset that an override or a restore may have used again. It is never modified.
 	ReusedOffset *ids.Offset `json:"reused_offset,omitempty"`
-	// Revocations lists the certificates that every process refuses.
-	Revocations []Revocation `json:"revocations,omitempty"`
-	// RemovedWitnesses names the latest removed witnesses, so that repeating a
-	// removal succeeds while a mistyped name is refused.
-	RemovedWitnesses []string `json:"removed_witnesses,omitempty"`
-	// PendingWitnesses were added in an adopted epoch, and conflict with a witness whose removal is due. It is never modified.
-	PendingWitnesses []Witness `json:"pending_witnesses,omitempty"`
-	// WitnessRemovedAt is the time of the latest removal of a witness.
-	WitnessRemovedAt time.Time `json:"witness_removed_at,omitzero"`
-	// WitnessKey verifies the endorsements of witnesses. It is empty until their first change.
-	WitnessKey ed25519.PublicKey `json:"witness_key,omitempty"`
 	// SkippedEpochCount is how many of the numbers below Epoch this configuration's predecessors did not use.
 	SkippedEpochCount ids.Epoch `json:"skipped_epoch_count,omitempty"`
 	// EpochClockOffset is by how much the first epoch exceeded the Unix time in milliseconds. Every skip adds it to the clock.
 	EpochClockOffset ids.Epoch `json:"epoch_clock_offset,omitempty"`
 	// IsAdoption is true if this epoch continues one that the witnesses had lost. Another lost epoch may have its number.
 	IsAdoption bool `json:"is_adoption,omitempty"`
-	// NextID is the next unused member or witness ID.
+	// NextID is the next unused member ID. The witnesses take their IDs from that of ids.DefaultLog.
 	NextID uint64 `json:"next_id"`
 }
 
-// Process is one start of a member. An empty Boot matches no running process.
+// Process is one opening of a member's replica. An empty Boot matches no running process.
 type Process struct {
 	Member ids.MemberID `json:"member"`
 	Boot   ids.BootID   `json:"boot"`
+	// Incarnation tells apart the openings of the replica under one Boot. A later one has forgotten what the earlier acknowledged.
+	Incarnation ids.Incarnation `json:"incarnation,omitempty"`
 	// Disk is the data directory that it runs on. An entry of the commit set keeps it when it loses its Boot.
 	Disk ids.DiskID `json:"disk,omitempty"`
+}
+
+// IsSameOpening reports whether p and other are the same replica in memory, whatever member it takes itself for.
+func (p Process) IsSameOpening(other Process) bool {
+	return p.Boot == other.Boot && p.Incarnation == other.Incarnation
 }
 
 // State is a member's stage in its life cycle.
@@ -104,7 +95,7 @@ const (
 	RoleNeedsResync Role = "needs_resync"
 )
 
-// Member is a data node.
+// Member is a data node that has a replica of the log.
 type Member struct {
 	ID           ids.MemberID `json:"id"`
 	Name         string       `json:"name"`
@@ -130,27 +121,10 @@ type Member struct {
 	ArchiveHold *ids.Position `json:"archive_hold,omitempty"`
 }
 
-// Witness is a member of the Raft group.
-type Witness struct {
-	ID      ids.WitnessID `json:"id"`
-	Name    string        `json:"name"`
-	Site    string        `json:"site"`
-	Address string        `json:"address"`
-	// Learner is true until the witness has caught up. A learner has no vote.
-	Learner bool `json:"learner,omitempty"`
-}
-
 // Tombstone records the removal of a member.
 type Tombstone struct {
 	Member  Member    `json:"member"`
 	Removed ids.Epoch `json:"removed_epoch"`
-}
-
-// Revocation refuses one certificate by serial number, or all certificates of a name that do not supersede it.
-type Revocation struct {
-	Serial       string    `json:"serial,omitempty" toml:"serial,omitempty"`
-	Name         string    `json:"name,omitempty" toml:"name,omitempty"`
-	IssuedBefore time.Time `json:"issued_before,omitzero" toml:"issued_before"`
 }
 
 // Primary returns the process that leads the current term.
@@ -164,11 +138,6 @@ func (c *Configuration) FindMember(id ids.MemberID) *Member {
 // FindMemberByName returns the member with the given name, or nil.
 func (c *Configuration) FindMemberByName(name string) *Member {
 	return findElement(c.Members, func(member Member) bool { return member.Name == name })
-}
-
-// FindWitnessByName returns the witness with the given name, or nil.
-func (c *Configuration) FindWitnessByName(name string) *Witness {
-	return findElement(c.Witnesses, func(witness Witness) bool { return witness.Name == name })
 }
 
 // FindTombstone returns the latest removal of the given name, or nil.

@@ -11,7 +11,7 @@ import (
 )
 
 // newHistoryConfiguration keeps 1 GiB everywhere, and 30 days on east-1 (4) and west-1 (5).
-func newHistoryConfiguration(t *testing.T) *Configuration {
+func newHistoryConfiguration(t *testing.T) *View {
 	t.Helper()
 	current := newRunningConfiguration(t)
 	current.Policy.History, current.Policy.SyncStandbys = HistoryWindow{Bytes: units.GiB}, 1
@@ -44,7 +44,7 @@ func editCopy(original Copy, edit func(*Copy)) Copy {
 	return original
 }
 
-func formatLoss(configuration *Configuration, change Change) string {
+func formatLoss(configuration *View, change Change) string {
 	return strings.TrimPrefix(FormatRanges(ListOffsetRanges(configuration.FindHistoryLoss(change))), "offsets ")
 }
 

@@ -14,7 +14,7 @@ const MaxFailoverPause = 7 * 24 * time.Hour
 
 // CountVotes returns how many voting witnesses of this epoch cast one of votes
 // in this epoch.
-func (c *Configuration) CountVotes(votes []Vote) int {
+func (c *View) CountVotes(votes []Vote) int {
 	count := 0
 	for _, witness := range c.Witnesses {
 		voted := slices.ContainsFunc(votes, func(vote Vote) bool { return vote.Witness == witness.ID && vote.Epoch == c.Epoch })
@@ -26,7 +26,7 @@ func (c *Configuration) CountVotes(votes []Vote) int {
 }
 
 // IsFailoverPaused reports whether automatic appointments are suspended.
-func (c *Configuration) IsFailoverPaused(now time.Time) bool {
+func (c *View) IsFailoverPaused(now time.Time) bool {
 	return c.Term != 0 && now.Before(c.FailoverPausedUntil)
 }
 
@@ -52,7 +52,7 @@ func (e *Evidence) GetKnownSaved(c *Configuration) ids.Offset {
 // CanLead reports whether the reporting process is fit to be appointed.
 func (r *Report) CanLead() bool { return r.Healthy && !r.Damaged }
 
-func pauseFailover(c *Configuration, change Change) error {
+func pauseFailover(c *View, change Change) error {
 	switch pause := change.Until.Sub(change.Time); {
 	case change.Until.Equal(c.FailoverPausedUntil):
 		return ErrAlreadyDone
@@ -63,16 +63,16 @@ func pauseFailover(c *Configuration, change Change) error {
 	return nil
 }
 
-func failOver(c *Configuration, change Change) error {
+func failOver(c *View, change Change) error {
 	if err := c.checkDeposition(change); err != nil {
 		return err
 	}
-	return appointSuccessor(c, change)
+	return appointSuccessor(&c.Configuration, change)
 }
 
 // checkDeposition checks the evidence that the primary may be replaced without
 // its consent.
-func (c *Configuration) checkDeposition(change Change) error {
+func (c *View) checkDeposition(change Change) error {
 	if change.Evidence == nil || change.IfEpoch == 0 {
 		return Refuse("a %s change needs the evidence of a voting round, and its epoch", change.Kind)
 	}
@@ -88,7 +88,7 @@ func (c *Configuration) checkDeposition(change Change) error {
 
 // appointBestLog starts a term when no running process is known to hold every
 // saved record. The other entries lose their boot IDs and re-enter by a swap.
-func appointBestLog(c *Configuration, change Change) error {
+func appointBestLog(c *View, change Change) error {
 	if err := c.checkDeposition(change); err != nil {
 		return err
 	}

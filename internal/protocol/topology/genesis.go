@@ -6,17 +6,20 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-// NewGenesis returns the configuration of epoch 1, and assigns every ID. The
+// NewGenesis returns the records of the cluster and of ids.DefaultLog at epoch 1, and assigns every ID. The
 // first sync-eligible member is the intended primary. Its synchronous standbys are the
 // earliest sync-eligible members, those in its own site first.
-func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, policy Policy) (*Configuration, error) {
+func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, policy Policy) (*View, error) {
 	if cluster == "" || len(members) == 0 || len(witnesses) == 0 {
 		return nil, Refuse("a cluster needs an ID, at least one data node and at least one witness")
 	}
 	if err := policy.Validate(); err != nil {
 		return nil, err
 	}
-	genesis := &Configuration{Cluster: cluster, Epoch: 1, Policy: policy, LogKind: LogKindRecords, NextID: 1}
+	genesis := &View{
+		Cluster{ClusterID: cluster, ClusterEpoch: 1, FailureTimeout: DefaultFailureTimeout},
+		Configuration{Cluster: cluster, Epoch: 1, Policy: policy, LogKind: LogKindRecords, NextID: 1},
+	}
 	for _, member := range members {
 		if err := genesis.insertMember(member, StateActive); err != nil {
 			return nil, err

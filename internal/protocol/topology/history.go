@@ -19,7 +19,7 @@ type HistoryEntry struct {
 
 // NewHistoryEntry describes the change that turned previous into current.
 // previous is nil for KindGenesis.
-func NewHistoryEntry(previous, current *Configuration, change Change) HistoryEntry {
+func NewHistoryEntry(previous, current *View, change Change) HistoryEntry {
 	parts := []string{summarizeChange(previous, current, change)}
 	for _, tombstone := range current.Tombstones {
 		if tombstone.Removed == current.Epoch && change.Kind != KindRemoveStandby {
@@ -32,7 +32,7 @@ func NewHistoryEntry(previous, current *Configuration, change Change) HistoryEnt
 	return HistoryEntry{Epoch: current.Epoch, Term: current.Term, Change: change, Summary: strings.Join(parts, "; ")}
 }
 
-func summarizeChange(previous, current *Configuration, change Change) string {
+func summarizeChange(previous, current *View, change Change) string {
 	switch change.Kind {
 	case KindGenesis:
 		return fmt.Sprintf("created the cluster with %d data nodes and %d witnesses", len(current.Members), len(current.Witnesses))
@@ -121,7 +121,7 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 	}
 }
 
-func summarizeAppointment(previous, current *Configuration, change Change) string {
+func summarizeAppointment(previous, current *View, change Change) string {
 	from, to := previous.getMemberName(previous.Primary().Member), current.getMemberName(current.Primary().Member)
 	switch {
 	case change.Kind == KindSwitchover:

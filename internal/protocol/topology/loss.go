@@ -122,7 +122,7 @@ func recordRestoration(c *Configuration, change Change) error {
 }
 
 // guardHistory refuses a change that may remove a last copy, or records in next what it was allowed to.
-func (c *Configuration) guardHistory(next *Configuration, change Change) error {
+func (c *View) guardHistory(next *View, change Change) error {
 	lost := c.FindHistoryLoss(change)
 	if len(lost) > 0 && !change.AllowHistoryLoss {
 		return RefuseHistoryLoss(change.Name, ListOffsetRanges(lost))

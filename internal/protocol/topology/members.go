@@ -24,7 +24,7 @@ func (m *Member) SelectFormerWindow(set ids.RangeSet) ids.RangeSet {
 	return set.Subtract(ids.NewSuffix(cmp.Or(m.ShortenedEnd, ids.UnboundedPoint)))
 }
 
-func addStandby(c *Configuration, change Change) error {
+func addStandby(c *View, change Change) error {
 	existing := c.FindMemberByName(change.Member.Name)
 	if existing != nil && existing.Retiring {
 		return Refuse("%s is being removed; add it again once the removal is complete", existing.Name)
@@ -87,7 +87,7 @@ func finishRemoval(c *Configuration, change Change) error {
 	return nil
 }
 
-func resyncStandby(c *Configuration, change Change) error {
+func resyncStandby(c *View, change Change) error {
 	if tombstone := c.FindTombstone(change.Name); tombstone != nil {
 		return c.insertMember(tombstone.Member, StateJoining)
 	}
@@ -205,7 +205,10 @@ func (c *Configuration) requireMember(name string) (*Member, error) {
 
 // insertMember adds a member under a new ID. A tombstone of that name is no
 // longer needed, since the old ID matches no member.
-func (c *Configuration) insertMember(member Member, state State) error {
+func (c *View) insertMember(member Member, state State) error {
+	if c.Log != ids.DefaultLog {
+		return refuseClusterChange(KindAddStandby, c.Log)
+	}
 	if err := c.checkNewProcess(member.Name, member.Site, member.Address); err != nil {
 		return err
 	}
@@ -221,6 +224,7 @@ func (c *Configuration) insertMember(member Member, state State) error {
 	}
 	member.ID, member.State, member.Retiring, member.MayLoseHistory, member.ArchiveHold = ids.MemberID(c.allocateID()), state, false, false, nil
 	c.Members = append(c.Members, member)
+	c.updateNodes()
 	c.Tombstones = slices.DeleteFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.Member.Name == member.Name })
 	return nil
 }

@@ -2,7 +2,7 @@ package topology
 
 import "time"
 
-// Policy holds the settings that every process must agree on.
+// Policy holds the settings of one log. Operators see Cluster.FailureTimeout as one more key of it.
 type Policy struct {
 	// SyncStandbys is the number of synchronous standbys. After it changes,
 	// the primary proposes a commit set of the new size.
@@ -10,10 +10,7 @@ type Policy struct {
 	// SyncTimeout is how long a synchronous standby may stall before the
 	// primary replaces it.
 	SyncTimeout time.Duration `json:"sync_timeout_ns"`
-	// FailureTimeout is how long a witness's probes must fail before it finds
-	// the primary unreachable.
-	FailureTimeout time.Duration `json:"failure_timeout_ns"`
-	History        HistoryWindow `json:"history"`
+	History     HistoryWindow `json:"history"`
 	// MaxHoldBytes, if positive, bounds the log held for one member.
 	MaxHoldBytes   int64 `json:"max_hold_bytes,omitempty"`
 	MaxRecordBytes int64 `json:"max_record_bytes"`
@@ -47,7 +44,6 @@ func NewPolicy(history HistoryWindow) Policy {
 	return Policy{
 		SyncStandbys:   2,
 		SyncTimeout:    500 * time.Millisecond,
-		FailureTimeout: 2 * time.Second,
 		History:        history,
 		MaxRecordBytes: 16 << 20,
 		SegmentBytes:   64 << 20,

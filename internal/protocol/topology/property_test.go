@@ -95,7 +95,7 @@ func drawReport(t *rapid.T, process Process) Report {
 	}
 }
 
-func drawChange(t *rapid.T, current *Configuration) Change {
+func drawChange(t *rapid.T, current *View) Change {
 	name := rapid.SampledFrom([]string{"main-1", "main-2", "main-3", "east-1", "west-1", "spare", "w1", "w2", "w6"}).Draw(t, "name")
 	processes := rapid.Custom(func(t *rapid.T) Process {
 		if rapid.Bool().Draw(t, "isInCommitSet") {
@@ -104,7 +104,7 @@ func drawChange(t *rapid.T, current *Configuration) Change {
 		return Process{Member: rapid.SampledFrom(current.Members).Draw(t, "member").ID, Boot: "new"}
 	})
 	change := Change{
-		Kind: rapid.SampledFrom(slices.Sorted(maps.Keys(rules))).Draw(t, "kind"), Name: name,
+		Kind: rapid.SampledFrom(listKinds()).Draw(t, "kind"), Name: name,
 		Member:    Member{Name: name, Site: "east", Address: name + ":7400", SyncEligible: true},
 		Witness:   Witness{ID: rapid.SampledFrom(current.Witnesses).Draw(t, "witness").ID, Name: name, Site: "east", Address: name + ":7400"},
 		Key:       rapid.SampledFrom([]string{"sync_standbys", "sync_eligible", "history"}).Draw(t, "key"),
@@ -159,7 +159,7 @@ type failureReporter interface {
 }
 
 // applyAndCheck returns nil if the change is not accepted.
-func applyAndCheck(t failureReporter, current *Configuration, change Change) *Configuration {
+func applyAndCheck(t failureReporter, current *View, change Change) *View {
 	before, _ := json.Marshal(current)
 	next, err := Apply(current, change)
 	if after, _ := json.Marshal(current); string(before) != string(after) {
@@ -178,7 +178,7 @@ func applyAndCheck(t failureReporter, current *Configuration, change Change) *Co
 	return next
 }
 
-func evaluateInvariants(current, next *Configuration, change Change) map[string]bool {
+func evaluateInvariants(current, next *View, change Change) map[string]bool {
 	kind := change.Kind
 	isAppointment := kind == KindFailover || kind == KindSwitchover || kind == KindRecover || kind.IsOverride()
 	repeated := change
@@ -206,4 +206,8 @@ func evaluateInvariants(current, next *Configuration, change Change) map[string]
 		}),
 		"no member has a tombstone": !slices.ContainsFunc(next.Members, func(member Member) bool { return next.FindTombstone(member.Name) != nil }),
 	}
+}
+
+func listKinds() []Kind {
+	return slices.Concat(slices.Sorted(maps.Keys(logRules)), slices.Sorted(maps.Keys(viewRules)))
 }

@@ -23,7 +23,7 @@ func NormalizeSerial(text string) (serial string, isValid bool) {
 	return cmp.Or(strings.TrimLeft(match[1], "0"), "0"), true
 }
 
-func revokeCertificate(c *Configuration, change Change) error {
+func revokeCertificate(c *View, change Change) error {
 	revocation := change.Revocation
 	if revocation.Name != "" && revocation.IssuedBefore.IsZero() {
 		revocation.IssuedBefore = change.Time
@@ -42,7 +42,7 @@ func revokeCertificate(c *Configuration, change Change) error {
 		return Refuse("serial %.80q must be a hexadecimal number of at most 128 digits", revocation.Serial)
 	case revocation.Name != "" && !namePattern.MatchString(revocation.Name):
 		return ValidateName("name", revocation.Name)
-	case c.FindMemberByName(revocation.Name) != nil || c.FindWitnessByName(revocation.Name) != nil:
+	case c.FindNode(revocation.Name) != nil || c.FindWitnessByName(revocation.Name) != nil:
 		return Refuse("%s is part of the cluster; remove it first, or renew its certificate and revoke the old serial number", revocation.Name)
 	case existing != nil && revocation.IssuedBefore.Equal(existing.IssuedBefore):
 		return ErrAlreadyDone

@@ -17,7 +17,7 @@ var testTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // newTestGenesis returns members 1 to 3 in main, 4 in east and 5 in west, of
 // which only 5 is not sync-eligible, and witnesses 6 to 10.
-func newTestGenesis(t testing.TB) *Configuration {
+func newTestGenesis(t testing.TB) *View {
 	t.Helper()
 	var members []Member
 	for _, name := range []string{"main-1", "main-2", "main-3", "east-1", "west-1"} {
@@ -35,7 +35,7 @@ func newTestGenesis(t testing.TB) *Configuration {
 }
 
 // newRunningConfiguration returns term 1, whose commit set has boot IDs a, b and c.
-func newRunningConfiguration(t testing.TB) *Configuration {
+func newRunningConfiguration(t testing.TB) *View {
 	t.Helper()
 	running := newTestGenesis(t)
 	running.Term, running.CommitSet = 1, []Process{{Member: 1, Boot: "a"}, {Member: 2, Boot: "b"}, {Member: 3, Boot: "c"}}
@@ -43,7 +43,7 @@ func newRunningConfiguration(t testing.TB) *Configuration {
 }
 
 // completeChange supplies the epoch, proposer and unanimous votes that a test left out.
-func completeChange(current *Configuration, change Change) Change {
+func completeChange(current *View, change Change) Change {
 	change.Time = testTime
 	if change.IfEpoch == 0 {
 		change.IfEpoch = current.Epoch
@@ -90,7 +90,7 @@ func TestScenarios(t *testing.T) {
 	})
 }
 
-func formatConfiguration(c *Configuration) string {
+func formatConfiguration(c *View) string {
 	var entries []string
 	for _, process := range c.CommitSet {
 		entries = append(entries, fmt.Sprintf("{%d %s}", process.Member, process.Boot))
@@ -149,7 +149,7 @@ func TestFormattedPolicyValuesParse(t *testing.T) {
 	for _, current.Policy.History = range []HistoryWindow{{Bytes: 1<<30 + 1}, {Age: 36 * time.Hour}, {UntilTrim: true}} {
 		formattedCount := 0
 		for _, key := range PolicyKeys {
-			if value := current.Policy.FormatValue(key); value != "" {
+			if value := current.FormatPolicyValue(key); value != "" {
 				formattedCount++
 				if _, err := Apply(current, Change{Kind: KindSetPolicy, Key: key, Value: value}); !errors.Is(err, ErrAlreadyDone) {
 					t.Errorf("setting %s to its own value %q returned %v", key, value, err)

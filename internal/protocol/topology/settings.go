@@ -10,9 +10,12 @@ import (
 	"github.com/epochlog/epochlog/internal/units"
 )
 
+// failureTimeoutKey is the one policy key that belongs to the cluster.
+const failureTimeoutKey = "failure_timeout"
+
 // PolicyKeys lists the keys that KindSetPolicy accepts.
 var PolicyKeys = []string{
-	"sync_standbys", "sync_timeout", "failure_timeout", "history_bytes", "history_age",
+	"sync_standbys", "sync_timeout", failureTimeoutKey, "history_bytes", "history_age",
 	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay",
 	"archive_url", "archive_interval", "archive_age", "archive_on_full", "automatic_relay",
 }
@@ -22,7 +25,6 @@ func (p Policy) Validate() error {
 	for _, err := range []error{
 		checkRange("sync_standbys", p.SyncStandbys, 0, 8),
 		checkRange("sync_timeout", p.SyncTimeout, 10*time.Millisecond, 10*time.Minute),
-		checkRange("failure_timeout", p.FailureTimeout, 200*time.Millisecond, 10*time.Minute),
 		checkRange("max_hold_bytes", units.Bytes(p.MaxHoldBytes), 0, 1<<60),
 		checkRange("max_record_bytes", units.Bytes(p.MaxRecordBytes), 1, record.MaxRecordBytes),
 		checkRange("segment_bytes", units.Bytes(p.SegmentBytes), 1<<10, 1<<30),
@@ -33,6 +35,11 @@ func (p Policy) Validate() error {
 		}
 	}
 	return p.History.Validate()
+}
+
+// ValidateFailureTimeout checks the value of Cluster.FailureTimeout.
+func ValidateFailureTimeout(timeout time.Duration) error {
+	return checkRange(failureTimeoutKey, timeout, 200*time.Millisecond, 10*time.Minute)
 }
 
 func checkRange[T ~int | ~int64](key string, value, minimum, maximum T) error {
@@ -65,13 +72,32 @@ func ParseHistoryWindow(text string) (HistoryWindow, error) {
 	return window, window.Validate()
 }
 
-func setPolicy(c *Configuration, change Change) error {
+func setPolicy(c *View, change Change) error {
+	if change.Key != failureTimeoutKey {
+		return setLogPolicy(&c.Configuration, change)
+	}
+	timeout, err := units.ParseDuration(change.Value)
+	switch {
+	case err != nil:
+		return refusePolicyValue(change, err)
+	case timeout == c.FailureTimeout:
+		return ErrAlreadyDone
+	}
+	c.FailureTimeout = timeout
+	return ValidateFailureTimeout(timeout)
+}
+
+func refusePolicyValue(change Change, cause error) error {
+	return Refuse("cannot set policy key %q to %q: %v", change.Key, change.Value, cause)
+}
+
+func setLogPolicy(c *Configuration, change Change) error {
 	if change.Key == "archive_url" {
 		return c.requestArchiveURL(change)
 	}
 	previous := c.Policy
 	if err := c.Policy.setValue(change.Key, change.Value); err != nil {
-		return Refuse("cannot set policy key %q to %q: %v", change.Key, change.Value, err)
+		return refusePolicyValue(change, err)
 	}
 	if err := c.Policy.Validate(); err != nil {
 		return err
@@ -112,8 +138,6 @@ func (p *Policy) setValue(key, value string) (err error) {
 		}
 	case "sync_timeout":
 		p.SyncTimeout, err = units.ParseDuration(value)
-	case "failure_timeout":
-		p.FailureTimeout, err = units.ParseDuration(value)
 	case "history_bytes":
 		p.History.Bytes, err = units.ParseLargeBytes(value)
 	case "history_age":
@@ -152,13 +176,14 @@ func parseSwitch(value string) (bool, error) {
 	return isOn, nil
 }
 
-// FormatValue returns the value of one of PolicyKeys as KindSetPolicy accepts
+// FormatPolicyValue returns the value of one of PolicyKeys as KindSetPolicy accepts
 // it, or "" for a history key that is not in use.
-func (p Policy) FormatValue(key string) string {
+func (c *View) FormatPolicyValue(key string) string {
+	p := &c.Policy
 	values := map[string]string{
 		"sync_standbys":    strconv.Itoa(p.SyncStandbys),
 		"sync_timeout":     units.Duration(p.SyncTimeout).String(),
-		"failure_timeout":  units.Duration(p.FailureTimeout).String(),
+		failureTimeoutKey:  units.Duration(c.FailureTimeout).String(),
 		"max_hold_bytes":   units.LargeBytes(p.MaxHoldBytes).String(),
 		"max_record_bytes": units.Bytes(p.MaxRecordBytes).String(),
 		"segment_bytes":    units.Bytes(p.SegmentBytes).String(),

@@ -8,16 +8,16 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-func applySkip(previous *Configuration, now time.Time) *Configuration {
+func applySkip(previous *View, now time.Time) *View {
 	next := previous.clone()
 	next.Epoch++
-	next.skipLostEpochs(previous, Change{Kind: KindAllowDataLoss, Time: now})
+	next.skipLostEpochs(&previous.Configuration, Change{Kind: KindAllowDataLoss, Time: now})
 	return next
 }
 
 func TestSkipByAClockThatIsBehindExceedsConsecutiveLostEpochs(t *testing.T) {
 	first := newRunningConfiguration(t)
-	for previous, now := range map[*Configuration]time.Time{first: time.Unix(1, 0), applySkip(first, testTime): testTime.Add(-time.Hour)} {
+	for previous, now := range map[*View]time.Time{first: time.Unix(1, 0), applySkip(first, testTime): testTime.Add(-time.Hour)} {
 		if actual := applySkip(previous, now).Epoch; actual <= previous.Epoch+maxLostEpochCount {
 			t.Errorf("epoch %d follows epoch %d at %v, expected a gap of at least %d", actual, previous.Epoch, now, maxLostEpochCount)
 		}
@@ -25,11 +25,11 @@ func TestSkipByAClockThatIsBehindExceedsConsecutiveLostEpochs(t *testing.T) {
 }
 
 func TestConfigurationIncludesOnlyTheForcedTermsOfItsPredecessors(t *testing.T) {
-	applyOverride := func(previous *Configuration, now time.Time) *Configuration {
+	applyOverride := func(previous *View, now time.Time) *View {
 		next := previous.clone()
 		next.startTerm(next.CommitSet)
 		next.Epoch++
-		next.skipLostEpochs(previous, Change{Kind: KindAllowDataLoss, Time: now})
+		next.skipLostEpochs(&previous.Configuration, Change{Kind: KindAllowDataLoss, Time: now})
 		return next
 	}
 	shared := applyOverride(newRunningConfiguration(t), testTime)

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"net"
 	"regexp"
 	"strconv"
@@ -38,24 +39,40 @@ func ValidateAddress(address string) error {
 
 // Validate checks what code that reads a decoded configuration relies on.
 func (c *Configuration) Validate() error {
-	if len(c.CommitSet) == 0 || c.CountVoters() == 0 {
-		return Refuse("epoch %d has no commit set or no voting witness", c.Epoch)
+	if len(c.CommitSet) == 0 {
+		return Refuse("epoch %d has no commit set", c.Epoch)
 	}
 	for _, process := range c.CommitSet {
 		if c.FindMember(process.Member) == nil {
 			return Refuse("the commit set of epoch %d names member ID %d, which is not a member", c.Epoch, process.Member)
 		}
 	}
-	for index, witness := range c.Witnesses {
-		if witness.ID == 0 || c.FindWitness(witness.ID) != &c.Witnesses[index] {
-			return Refuse("witness %.80q of epoch %d has a zero or duplicate ID", witness.Name, c.Epoch)
-		}
-	}
 	return c.Policy.Validate()
 }
 
+// Validate checks what code that reads a decoded record relies on.
+func (c *Cluster) Validate() error {
+	if c.CountVoters() == 0 {
+		return Refuse("cluster epoch %d has no voting witness", c.ClusterEpoch)
+	}
+	for index, witness := range c.Witnesses {
+		if witness.ID == 0 || c.FindWitness(witness.ID) != &c.Witnesses[index] {
+			return Refuse("witness %.80q of cluster epoch %d has a zero or duplicate ID", witness.Name, c.ClusterEpoch)
+		}
+	}
+	return ValidateFailureTimeout(c.FailureTimeout)
+}
+
+// Validate checks both records.
+func (c *View) Validate() error {
+	if c.ClusterID != c.Configuration.Cluster {
+		return Refuse("epoch %d belongs to cluster %.64q, not %.64q", c.Epoch, c.Configuration.Cluster, c.ClusterID)
+	}
+	return cmp.Or(c.Configuration.Validate(), c.Cluster.Validate())
+}
+
 // checkNewProcess checks the identity of a member or witness that is to be added.
-func (c *Configuration) checkNewProcess(name, site, address string) error {
+func (c *Cluster) checkNewProcess(name, site, address string) error {
 	if err := ValidateName("name", name); err != nil {
 		return err
 	}
@@ -65,11 +82,11 @@ func (c *Configuration) checkNewProcess(name, site, address string) error {
 	if err := ValidateAddress(address); err != nil {
 		return err
 	}
-	for _, member := range c.Members {
-		if member.Name == name || member.Address == address {
-			return Refuse("data node %s (site %s, address %s) already has that name or address", member.Name, member.Site, member.Address)
+	for _, node := range c.Nodes {
+		if node.Name == name || node.Address == address {
+			return Refuse("data node %s (site %s, address %s) already has that name or address", node.Name, node.Site, node.Address)
 		}
-		if err := checkSiteCase(site, member.Name, member.Site); err != nil {
+		if err := checkSiteCase(site, node.Name, node.Site); err != nil {
 			return err
 		}
 	}

@@ -8,12 +8,12 @@ import (
 )
 
 // FindWitness returns the witness with the given ID, or nil.
-func (c *Configuration) FindWitness(id ids.WitnessID) *Witness {
+func (c *Cluster) FindWitness(id ids.WitnessID) *Witness {
 	return findElement(c.Witnesses, func(witness Witness) bool { return witness.ID == id })
 }
 
 // CountVoters returns the number of witnesses that are not learners.
-func (c *Configuration) CountVoters() int {
+func (c *Cluster) CountVoters() int {
 	count := 0
 	for _, witness := range c.Witnesses {
 		if !witness.Learner {
@@ -24,9 +24,9 @@ func (c *Configuration) CountVoters() int {
 }
 
 // GetMajority returns the smallest majority of the voting witnesses.
-func (c *Configuration) GetMajority() int { return c.CountVoters()/2 + 1 }
+func (c *Cluster) GetMajority() int { return c.CountVoters()/2 + 1 }
 
-func addWitness(c *Configuration, change Change) error {
+func addWitness(c *View, change Change) error {
 	witness := change.Witness
 	if c.HasProcess(witness.Name, true) && slices.Contains(c.RemovedWitnesses, witness.Name) {
 		return Refuse("%s is being removed; add it again once the removal is complete", witness.Name)
@@ -41,7 +41,7 @@ func addWitness(c *Configuration, change Change) error {
 	return c.insertWitness(witness)
 }
 
-func removeWitness(c *Configuration, change Change) error {
+func removeWitness(c *View, change Change) error {
 	witness := c.FindWitnessByName(change.Name)
 	switch {
 	case witness == nil && slices.Contains(c.RemovedWitnesses, change.Name):
@@ -61,7 +61,7 @@ func removeWitness(c *Configuration, change Change) error {
 	return nil
 }
 
-func promoteWitness(c *Configuration, change Change) error {
+func promoteWitness(c *View, change Change) error {
 	witness := c.FindWitness(change.Witness.ID)
 	if witness == nil || !witness.Learner {
 		return Refuse("witness ID %d is not a learner", change.Witness.ID)
@@ -70,7 +70,7 @@ func promoteWitness(c *Configuration, change Change) error {
 	return nil
 }
 
-func readmitWitness(c *Configuration, change Change) error {
+func readmitWitness(c *View, change Change) error {
 	witness := c.FindWitness(change.Witness.ID)
 	if witness == nil || !witness.Learner && c.CountVoters() == 1 {
 		return Refuse("witness ID %d is unknown or the only voting witness", change.Witness.ID)
@@ -124,13 +124,14 @@ func (c *Configuration) SkipEpochs(count ids.Epoch) {
 
 // adoptConfiguration keeps the current witnesses, since they are the Raft group that commits the change. Their
 // leader then promotes those that the adopted epoch had added, and removes those that it lacks, one at a time.
-func adoptConfiguration(c *Configuration, change Change) error {
+func adoptConfiguration(c *View, change Change) error {
 	if change.Evidence == nil || change.Evidence.Configuration == nil {
 		return Refuse("no data node returned a configuration newer than epoch %d", c.Epoch)
 	}
 	adopted := change.Evidence.Configuration.clone()
-	if adopted.Cluster != c.Cluster || adopted.Epoch < c.Epoch || adopted.Epoch == c.Epoch && !c.IsAdoption {
-		return Refuse("epoch %d of cluster %s does not follow epoch %d of cluster %s", adopted.Epoch, adopted.Cluster, c.Epoch, c.Cluster)
+	isOld := adopted.Epoch < c.Epoch || adopted.Epoch == c.Epoch && !c.IsAdoption
+	if adopted.ClusterID != c.ClusterID || adopted.Log != c.Log || isOld {
+		return Refuse("epoch %d of cluster %s does not follow epoch %d of cluster %s", adopted.Epoch, adopted.ClusterID, c.Epoch, c.ClusterID)
 	}
 	if err := adopted.Validate(); err != nil {
 		return err
@@ -151,14 +152,14 @@ func adoptConfiguration(c *Configuration, change Change) error {
 	return nil
 }
 
-func (c *Configuration) hasWitnessEndpoint(witness Witness) bool {
+func (c *Cluster) hasWitnessEndpoint(witness Witness) bool {
 	existing := c.FindWitnessByName(witness.Name)
 	return existing != nil && existing.Address == witness.Address
 }
 
 // insertPendingWitnesses adds them as learners, since their Raft logs are not this group's. One
 // whose name or address is in use, or that exceeds MaxWitnesses, stays pending while a removal is due.
-func (c *Configuration) insertPendingWitnesses() {
+func (c *View) insertPendingWitnesses() {
 	pending := c.PendingWitnesses
 	c.PendingWitnesses = nil
 	isRemovalDue := slices.ContainsFunc(c.Witnesses, func(witness Witness) bool { return slices.Contains(c.RemovedWitnesses, witness.Name) })
@@ -169,7 +170,7 @@ func (c *Configuration) insertPendingWitnesses() {
 	}
 }
 
-func (c *Configuration) insertWitness(witness Witness) error {
+func (c *View) insertWitness(witness Witness) error {
 	if err := c.checkNewProcess(witness.Name, witness.Site, witness.Address); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ type Location struct {
 	// SavedOffset is the end of the prefix that the node knows to be saved.
 	SavedOffset    ids.Offset `json:"saved_offset"`
 	MaxRecordBytes int64      `json:"max_record_bytes"`
-	// FailureTimeout is the policy's, from which a client derives how long a
+	// FailureTimeout is the cluster's, from which a client derives how long a
 	// silence may last before it waits at the successor.
 	FailureTimeout time.Duration `json:"failure_timeout_ns,omitempty"`
 }
@@ -59,13 +59,14 @@ type MemberLocation struct {
 }
 
 // NewLocation returns the part of a Location that does not depend on the answering node.
-func NewLocation(configuration *topology.Configuration) Location {
+func NewLocation(configuration *topology.View) Location {
 	location := Location{
+		Log:            configuration.Log,
 		Epoch:          configuration.Epoch,
 		Term:           configuration.Term,
 		ForcedTerms:    configuration.ListForcedTerms(),
 		MaxRecordBytes: configuration.Policy.MaxRecordBytes,
-		FailureTimeout: configuration.Policy.FailureTimeout,
+		FailureTimeout: configuration.FailureTimeout,
 	}
 	for _, member := range configuration.ListMembersInOrder() {
 		location.Members = append(location.Members, MemberLocation{Endpoint{Name: member.Name, Address: member.Address}, member.Site, configuration.GetRole(member)})

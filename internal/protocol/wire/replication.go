@@ -18,7 +18,9 @@ type Attach struct {
 	Log ids.LogID `json:"log,omitempty"`
 	// Configuration names the sender as its primary.
 	Configuration *topology.Configuration `json:"configuration"`
-	Standby       ids.MemberID            `json:"standby"`
+	// Cluster is set for ids.DefaultLog, as in an Announce.
+	Cluster *topology.Cluster `json:"cluster,omitempty"`
+	Standby ids.MemberID      `json:"standby"`
 	// Stamp orders the links of one term.
 	Stamp Stamp `json:"stamp"`
 	// Terms ends with the sender's term.

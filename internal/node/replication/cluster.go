@@ -1,0 +1,66 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// HandleCluster replaces the cluster's record with the latest Ready.Cluster of the host's replica of ids.DefaultLog.
+//
+// It changes no role and ends no proposal. A proposal is conditional on the log's epoch alone, so it can still commit:
+// if the wait set shrank now, the next commit set could lack a saved record.
+func (n *Node) HandleCluster(cluster *topology.Cluster) {
+	n.cluster = cluster
+	n.updateView()
+}
+
+// GetView returns the newest records of the log and of the cluster that the node knows, or nil.
+func (n *Node) GetView() *topology.View { return n.view }
+
+// updateView follows a change of either record.
+func (n *Node) updateView() {
+	if n.view = topology.NewView(n.cluster, n.identity.Configuration); n.view != nil {
+		n.peers.SetConfiguration(n.view)
+		n.location, n.ready.HasLocationChange = wire.NewLocation(n.view), true
+	}
+}
+
+// adoptRecords takes offered, a result of joinRecords whose lineage the node has accepted.
+func (n *Node) adoptRecords(offered *topology.View) {
+	n.identity.Configuration = &offered.Configuration
+	if offered.Log != ids.DefaultLog || n.cluster.Equal(&offered.Cluster) {
+		n.updateView()
+		return
+	}
+	n.identity.ClusterRecord, n.ready.Cluster = &offered.Cluster, &offered.Cluster
+	n.HandleCluster(&offered.Cluster)
+}
+
+// joinRecords returns the view that a message offers, or nil if it has no record of this log. Only the replica of
+// ids.DefaultLog can tell whether a cluster's record was abandoned, so any other waits for its host to supply one.
+func (n *Node) joinRecords(cluster *topology.Cluster, configuration *topology.Configuration) *topology.View {
+	switch {
+	case configuration == nil || configuration.Log != n.log.GetID():
+		return nil
+	case configuration.Log == ids.DefaultLog:
+		return topology.NewView(cluster, configuration)
+	case n.cluster.ClusterID == "":
+		return nil
+	default:
+		return topology.NewView(n.cluster, configuration)
+	}
+}
+
+func (n *Node) findOfferedView(announce *wire.Announce) *topology.View {
+	return n.joinRecords(announce.Cluster, announce.FindLog(n.log.GetID()))
+}
+
+// newPoll returns a request for a record of this log that is newer than the node's.
+func (n *Node) newPoll(nonce wire.Nonce) *wire.Control {
+	return &wire.Control{Poll: &wire.Poll{Epochs: wire.Epochs{n.log.GetID(): n.getEpoch()}, Nonce: nonce}}
+}
+
+func (n *Node) getFailureTimeout() time.Duration { return n.cluster.FailureTimeout }

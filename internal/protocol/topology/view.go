@@ -1,0 +1,67 @@
+package topology
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// View is one log's record together with the cluster's. It is immutable once built. The witnesses and
+// the nodes store and exchange the two records apart, and join them only in memory.
+//
+// The View of ids.DefaultLog is what the API calls the configuration, and has that JSON form.
+type View struct {
+	Cluster
+	Configuration
+}
+
+// NewView joins two records. It returns nil if either is nil.
+func NewView(cluster *Cluster, configuration *Configuration) *View {
+	if cluster == nil || configuration == nil {
+		return nil
+	}
+	return &View{*cluster, *configuration}
+}
+
+// viewDocument is the configuration of the API, and the one that releases with a single record stored.
+// It omits the fields of Cluster that follow from the record of ids.DefaultLog.
+type viewDocument struct {
+	Configuration
+	Cluster
+	Policy struct {
+		Policy
+		FailureTimeout time.Duration `json:"failure_timeout_ns"`
+	} `json:"policy"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (c View) MarshalJSON() ([]byte, error) {
+	document := viewDocument{Configuration: c.Configuration, Cluster: c.Cluster}
+	document.Policy.Policy, document.Policy.FailureTimeout = c.Policy, c.FailureTimeout
+	document.ClusterID, document.ClusterEpoch, document.Nodes, document.FailureTimeout = "", 0, nil, 0
+	return json.Marshal(document)
+}
+
+// UnmarshalJSON implements json.Unmarshaler. The cluster's epoch becomes that of the log, which is the latest that it can have been.
+func (c *View) UnmarshalJSON(data []byte) error {
+	var document viewDocument
+	if err := json.Unmarshal(data, &document); err != nil {
+		return err
+	}
+	*c = View{document.Cluster, document.Configuration}
+	c.Policy, c.FailureTimeout = document.Policy.Policy, document.Policy.FailureTimeout
+	c.ClusterID, c.ClusterEpoch = c.Configuration.Cluster, ids.ClusterEpoch(c.Epoch)
+	c.updateNodes()
+	return nil
+}
+
+// updateNodes requires the record of ids.DefaultLog.
+func (c *View) updateNodes() {
+	c.Nodes = nil
+	for _, member := range c.Members {
+		c.Nodes = append(c.Nodes, Node{member.Name, member.Site, member.Address})
+	}
+}
+
+func (c *View) clone() *View { return NewView(c.Cluster.clone(), c.Configuration.clone()) }
