@@ -165,11 +165,16 @@ func (p *Producer) Next() (wire.Append, bool) {
 		Payload:         next.payload,
 	}
 	// A bare offset that directly follows an own append identifies that record, even once the primary has forgotten the producer.
-	if next.condition == wire.RequireOffset(p.afterLastSaved.ExpectedOffset) {
+	// The stream's comes first: after an override, another stream may have appended a new record at that offset.
+	switch {
+	case next.followsOwnerCursor():
+		message.SetCondition(next.owner.afterLastSaved)
+	case next.condition == wire.RequireOffset(p.afterLastSaved.ExpectedOffset):
 		message.SetCondition(p.afterLastSaved)
-	} else {
+	default:
 		message.SetCondition(next.condition)
 	}
+	next.hasSentTerm = message.PreviousTerm != 0
 	return message, true
 }
 
@@ -219,7 +224,12 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 	case wire.CodeOK:
 		p.afterLastSaved = wire.Condition{ExpectedOffset: result.Offset + ids.Offset(answered.recordCount), PreviousTerm: result.Term}
 		p.savedOffset = max(p.savedOffset, p.afterLastSaved.ExpectedOffset)
+		if answered.isOrdered && answered.owner != nil && answered.condition != wire.NoCondition() {
+			answered.owner.afterLastSaved = p.afterLastSaved
+		}
 	case wire.CodeDiverged:
+		// A new primary may not know who appended the predecessor, whose acknowledgement has supplied its term since.
+		isRetryable = !answered.hasSentTerm && answered.followsOwnerCursor()
 		p.afterLastSaved = wire.Condition{}
 	case wire.CodeDeposed:
 		answered.mayBeStored, isRetryable = true, true

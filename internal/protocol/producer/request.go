@@ -52,6 +52,8 @@ type request struct {
 	// isFrozen is true if the payload keeps canceled calls of an ordered stream.
 	isFrozen         bool
 	hasWithdrawnCall bool
+	// hasSentTerm is true if the latest transmission's condition named the previous record's term.
+	hasSentTerm bool
 	// isClosed is true if no further call may join.
 	isClosed bool
 	// isInFlight is true while the current connection owes a result.
@@ -78,6 +80,12 @@ func (r *request) recycle() {
 func (r *request) getBufferedBytes() int { return len(r.payload) + len(r.calls)*callOverheadBytes }
 
 func (r *request) isFrozenFor(stream *Stream) bool { return r.number <= stream.lastFrozenRequest }
+
+// followsOwnerCursor reports whether the condition is a bare offset that directly follows an acknowledged record of the same stream.
+func (r *request) followsOwnerCursor() bool {
+	return r.owner != nil && r.owner.afterLastSaved.PreviousTerm != 0 &&
+		r.condition == wire.RequireOffset(r.owner.afterLastSaved.ExpectedOffset)
+}
 
 // canCoalesce reports whether an append may join the request. Appends share
 // the request's outcome, so they must be able to fail only together.

@@ -3,6 +3,8 @@ package producer
 import (
 	"cmp"
 	"container/list"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // Stream groups the appends that are canceled together.
@@ -14,6 +16,8 @@ type Stream struct {
 	Err error
 
 	pendingCount int
+	// afterLastSaved is the condition that directly follows the last acknowledged conditional append of an ordered stream.
+	afterLastSaved wire.Condition
 	// The pending calls are in the requests numbered firstRequest to lastRequest.
 	firstRequest, lastRequest uint64
 	// lastFrozenRequest is the last request from which a cancellation could not
