@@ -113,7 +113,8 @@ func (r *initReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "Created cluster %s.\n\n", r.Cluster)
 	if r.Archive != nil {
 		r.Archive.writeText(output)
-		fmt.Fprintf(output, "The next record gets offset %d.\n\n", r.Archive.EndOffset)
+		fmt.Fprintf(output, "The next record gets offset %d.\n", r.Archive.EndOffset)
+		fmt.Fprint(output, "Conditional appends that name an offset instead of a cursor are refused until 'epochlog trust-offsets'.\n\n")
 	}
 	writeBundleTable(output, r.Bundles)
 	fmt.Fprintln(output)

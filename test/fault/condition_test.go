@@ -75,7 +75,9 @@ func TestConditionsAndTheExampleFollowerDetectReusedOffsets(t *testing.T) {
 
 	afterHTTP := appendOverHTTP("after=" + readCursors(c)[2].String()).Cursor
 	expectEqual(t, "the offsets after a returned cursor", c.MustRun("a\nb\n", "append", "--after", afterHTTP), "4\n5\n")
+	expectEqual(t, "whether check warns of the refusals", strings.Contains(c.Run("", "check").Stdout, "has refused 2 conditional"), true)
 	c.MustRun("", "trust-offsets", "--yes", "--wait")
+	expectEqual(t, "whether check still names trust-offsets", strings.Contains(c.Run("", "check").Stdout, "trust-offsets"), false)
 	c.MustRun("trusted\n", "append", "--expected-offset", "6")
 	expectEqual(t, "the log", c.MustRun("", "read"), "shared\nnew-1\nnew-2\nhttp\na\nb\ntrusted\n")
 }

@@ -29,6 +29,7 @@ func (p *primary) checkCondition(request *Request) *wire.Error {
 	case request.LogKind == topology.LogKindPostgres: // Such a writer stores no offset, and reads the end of the log before it appends.
 		return nil
 	}
+	p.refusedOffsetCount++
 	return wire.NewError(wire.CodeDiverged, "an override or a restore may have reused the offsets from %d on, so expected offset %d "+
 		"does not say which records this writer has seen; give a cursor as the condition, "+
 		"or rebuild the state of every such writer from the log and run 'epochlog trust-offsets'", *configuration.ReusedOffset, expected)

@@ -40,6 +40,9 @@ type primary struct {
 	// copyStart is the result of findCopyStart after the last release of log.
 	copyStart ids.Point
 
+	// refusedOffsetCount is wire.PrimaryStatus.RefusedOffsetCount.
+	refusedOffsetCount int
+
 	writeRate        rateMeter
 	averageWriteRate averageMeter
 	// sealedAt is the time of the latest batch.

@@ -68,6 +68,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		AverageBytesPerSecond: p.averageWriteRate.measureRate(now, p.sequencer.end.Position),
 		Archive:               p.getArchiveStatus(now),
 		Bottleneck:            p.selector.FindBottleneck(now),
+		RefusedOffsetCount:    p.refusedOffsetCount,
 	}
 	if p.refusal != nil {
 		status.Reason = p.refusal.Message

@@ -57,6 +57,7 @@ func diagnoseStatus(status *Status) []Finding {
 	findings = append(findings, diagnoseDatabase(status)...)
 	findings.diagnoseWitnesses(status)
 	findings.diagnoseIntents(status)
+	findings.diagnoseReusedOffsets(status)
 	findings.diagnoseMembers(status)
 	findings.diagnoseLatency(status)
 	findings.diagnoseArchive(status)

@@ -54,6 +54,8 @@ func (p planner) describeLaterAppointment(allowsDataLoss bool) {
 	}
 	p.addRisk("if the witnesses then reach no primary and can appoint none, this command also forces the appointment of the best log, "+
 		"and any record saved after its end is lost; candidates: %s", formatNames(logs))
+	p.addNote("if a commit set member stays silent, conditional appends that name an offset instead of a cursor are refused " +
+		"from the next change on, until 'epochlog trust-offsets'")
 	var saved ids.Offset
 	for _, witness := range listReachableWitnesses(p.status) {
 		saved = max(saved, witness.report.RecordedSavedOffset)

@@ -109,6 +109,7 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 		plan.warnOfProtocolMismatch()
 		plan.describeOverride()
 	}
+	plan.describeReusedOffsets()
 	plan.describeArchiveChange()
 	plan.describeHistoryLoss()
 	return plan.Outcome
@@ -325,7 +326,6 @@ func (p planner) describeOverride() {
 		p.addRisk("the log of %s is damaged; only its damaged batches, which 'epochlog verify' lists, need another node", evidence.Appointee)
 	}
 	p.describeSurvivingHistory(evidence.EndOffset)
-	p.addNote("conditional appends that name an offset instead of a cursor are refused from then on, until 'epochlog trust-offsets'")
 	p.addNote("a node that returns quarantines the log that diverges from the new term")
 	if countSpareMembers(p.status, p.next) < 0 {
 		p.addNote("writes resume once %d sync-eligible members are available; now: %s",

@@ -79,6 +79,8 @@ type PrimaryStatus struct {
 	Lost        ids.RangeSet `json:"lost,omitempty"`
 	// HandoverBytes is the most log that a member with a shortened window keeps until another has verified its own copy.
 	HandoverBytes int64 `json:"handover_bytes,omitempty"`
+	// RefusedOffsetCount is the number of appends that this term has refused because their bare offset may have been reused.
+	RefusedOffsetCount int `json:"refused_offset_count,omitempty"`
 	// Bottleneck is nil if nothing was written lately.
 	Bottleneck *Bottleneck `json:"bottleneck,omitempty"`
 }
