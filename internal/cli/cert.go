@@ -79,7 +79,9 @@ func consultCluster(command *cobra.Command, issuer *provision.Issuer) error {
 	client := admin.NewClientWithCredentials(clientContext, credentials)
 	defer client.Close()
 	status, err := client.GetStatus(command.Context())
-	if names := admin.ListDistrustful(status, err); len(names) > 0 && issuer.CanSign() {
+	// A few failures may be what this command is to repair, unless a move to another authority is under way.
+	names, answerCount := admin.ListDistrustful(status, err)
+	if issuer.CanSign() && (len(names) > answerCount || len(names) > 0 && issuer.HasSeveralRoots()) {
 		slices.Sort(names)
 		return issuer.RefuseAuthority("the TLS handshake with a new certificate failed at " + strings.Join(names, ", "))
 	}

@@ -24,19 +24,21 @@ import (
 
 const createIssuingRoot = `openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -keyout issuing.key -out issuing.pem -subj /CN=Issuing`
 
+const replaceCertificates = `
+for tls in .epochlog/*/tls; do
+	openssl x509 -x509toreq -in $tls/certificate.pem -signkey $tls/key.pem -copy_extensions copy -ext subjectAltName |
+		openssl x509 -req -CA issuing.pem -CAkey issuing.key -days 20 -copy_extensions copy -out $tls/new.pem
+	mv $tls/new.pem $tls/certificate.pem
+	cp issuing.pem $tls/authority.pem
+done`
+
 func TestRetiredAuthorityIssuesNothing(t *testing.T) {
 	t.Parallel()
 	testenv.FindProgram(t, "openssl")
 	w := newWorkspace(t)
 	requireResult(t, w.runCommand("", "init", "topology.toml"), 0, "")
 	// The servers have finished the move, and the admin still trusts both roots.
-	w.runScript(createIssuingRoot + `
-for tls in .epochlog/*/tls; do
-	openssl x509 -x509toreq -in $tls/certificate.pem -signkey $tls/key.pem -copy_extensions copy -ext subjectAltName |
-		openssl x509 -req -CA issuing.pem -CAkey issuing.key -days 20 -copy_extensions copy -out $tls/new.pem
-	mv $tls/new.pem $tls/certificate.pem
-	cp issuing.pem $tls/authority.pem
-done
+	w.runScript(createIssuingRoot + replaceCertificates + `
 cat .epochlog/authority/certificate.pem >> .epochlog/admin/tls/authority.pem
 cp -r .epochlog/main-1/tls main-1-tls`)
 	w.startProcess("witness", "witness-1")
@@ -129,4 +131,18 @@ func TestEmptyNodeRefusesAWitnessThatItsSeedReportsAsRemoved(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAuthorityThatOneProcessHasRetiredIssuesNothing(t *testing.T) {
+	t.Parallel()
+	testenv.FindProgram(t, "openssl")
+	w := newWorkspace(t)
+	requireResult(t, w.runCommand("", "init", "topology.toml"), 0, "")
+	// Every certificate is replaced, and only main-1 has removed the old root.
+	w.runScript(createIssuingRoot + replaceCertificates + `
+for name in admin witness-1; do cat .epochlog/authority/certificate.pem >> .epochlog/$name/tls/authority.pem; done`)
+	w.startProcess("witness", "witness-1")
+	w.startProcess("node", "main-1")
+	requireResult(t, w.runCommand("record\n", "append"), 0, "0\n")
+	requireResult(t, w.runCommand("", "cert", "issue", "--role", "writer", "app"), 3, "handshake with a new certificate failed at main-1")
 }

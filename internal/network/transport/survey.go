@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// surveyTimeout bounds how long silent servers delay the start of a client or an empty process.
-	surveyTimeout = 500 * time.Millisecond
+	// SurveyTimeout bounds how long silent servers delay the start of a client or an empty process.
+	SurveyTimeout = 500 * time.Millisecond
 	// fetchTimeout is that of a dial.
 	fetchTimeout = 10 * time.Second
 	// maxConfigurationBytes exceeds a configuration at all of topology's limits.
@@ -25,7 +25,7 @@ const (
 )
 
 // SurveyServers calls ask for every witness at once, and for the nodes too if too few witnesses answer. It returns
-// when most witnesses, and at least two servers, have answered, when all have failed, or after surveyTimeout.
+// when most witnesses, and at least two servers, have answered, when all have failed, or after SurveyTimeout.
 // One answer is not enough, since it may be from a revoked server. The remaining calls continue.
 func SurveyServers(witnesses, nodes []wire.Endpoint, ask func(wire.Endpoint) (hasAnswered bool)) {
 	results := make(chan bool, len(witnesses)+len(nodes))
@@ -35,7 +35,7 @@ func SurveyServers(witnesses, nodes []wire.Endpoint, ask func(wire.Endpoint) (ha
 			go func() { results <- ask(server) }()
 		}
 		pendingCount += len(group)
-		for isLate, timeout := false, time.After(surveyTimeout/2); pendingCount > 0 && !isLate; {
+		for isLate, timeout := false, time.After(SurveyTimeout/2); pendingCount > 0 && !isLate; {
 			select {
 			case hasAnswered := <-results:
 				pendingCount--

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -61,6 +62,8 @@ type Client struct {
 	mutex sync.Mutex
 	// configuration is the newest one seen. Its addresses replace the seeds.
 	configuration *topology.View
+	// source is the certificate of the server that reported configuration, or nil.
+	source *pki.Identity
 	// abandonedTerms holds, by name, the forced term of each node that reports its configuration as abandoned.
 	abandonedTerms map[string]ids.Term
 }
@@ -89,7 +92,7 @@ func NewClientWithCredentials(clientContext *config.Context, credentials *pki.Cr
 	credentials.SetRevocations(clientContext.Revocations)
 	dialer := &transport.Dialer{Credentials: credentials, Cluster: clientContext.Cluster}
 	client := NewClientWithHTTP(dialer.NewHTTPClient(), clientContext.Cluster, slices.Concat(clientContext.Witnesses, clientContext.Nodes))
-	dialer.CheckServer = func(_ context.Context, server pki.Identity) error { return client.revocations.CheckServer(server) }
+	dialer.CheckServer = client.checkRevocation
 	return client
 }
 
@@ -110,6 +113,11 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // LearnConfiguration offers the client a committed configuration, which may be
 // nil, and returns the newest one that the client knows.
 func (c *Client) LearnConfiguration(offered *topology.View) *topology.View {
+	return c.learnConfigurationFrom(offered, nil)
+}
+
+// learnConfigurationFrom takes only the revocations from a revoked source, and replaces what such a source has reported.
+func (c *Client) learnConfigurationFrom(offered *topology.View, source *pki.Identity) *topology.View {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if offered == nil || offered.ClusterID != c.cluster {
@@ -117,8 +125,11 @@ func (c *Client) LearnConfiguration(offered *topology.View) *topology.View {
 	}
 	c.revocations.Merge(offered.Revocations)
 	isAbandoned, wasAbandoned := c.isAbandonedLocked(offered), c.isAbandonedLocked(c.configuration)
-	if c.configuration == nil || wasAbandoned && !isAbandoned || wasAbandoned == isAbandoned && offered.Epoch > c.configuration.Epoch {
-		c.configuration = offered
+	switch {
+	case c.checkSource(source) != nil:
+	case c.configuration == nil, c.checkSource(c.source) != nil, wasAbandoned && !isAbandoned,
+		wasAbandoned == isAbandoned && offered.Epoch > c.configuration.Epoch:
+		c.configuration, c.source = offered, source
 	}
 	return c.configuration
 }
@@ -175,7 +186,11 @@ func (c *Client) callProcess(ctx context.Context, timeout time.Duration, endpoin
 	defer cancel()
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
-	requestCtx = httptrace.WithClientTrace(requestCtx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(timeout) }})
+	var connection net.Conn
+	requestCtx = httptrace.WithClientTrace(requestCtx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		connection = info.Conn
+		timer.Reset(timeout)
+	}})
 	request, err := newRequest(requestCtx, "https://"+endpoint.Address+path, body)
 	if err != nil {
 		return err
@@ -183,11 +198,14 @@ func (c *Client) callProcess(ctx context.Context, timeout time.Duration, endpoin
 	response, err := c.http.Do(request)
 	if err == nil {
 		defer func() { _ = response.Body.Close() }()
-		if err = c.checkServer(response, endpoint); err == nil {
+		if err = c.checkServer(ctx, response, endpoint); err == nil {
 			err = decodeResponse(response, result)
 		}
 		if process, isProcess := result.(*ProcessStatus); isProcess {
-			process.server, _ = pki.IdentifyPeer(response.TLS) // The handshake has verified it.
+			process.server = identifyResponder(response)
+			if connection != nil && c.checkSource(process.server) != nil {
+				_ = connection.Close() // Only a new handshake shows a renewed certificate.
+			}
 		}
 	}
 	switch {
@@ -203,13 +221,13 @@ func (c *Client) callProcess(ctx context.Context, timeout time.Duration, endpoin
 }
 
 // checkServer also covers a connection that was opened before its server's revocation was known.
-func (c *Client) checkServer(response *http.Response, expected wire.Endpoint) error {
+func (c *Client) checkServer(ctx context.Context, response *http.Response, expected wire.Endpoint) error {
 	server, err := pki.IdentifyPeer(response.TLS)
 	switch {
 	case err == nil && expected.Name != "" && server.Name != expected.Name:
 		return fmt.Errorf("%s answers at %s", server.Name, expected.Address)
 	case err == nil:
-		return c.revocations.CheckServer(server)
+		return c.checkRevocation(ctx, server)
 	case expected.Name != "":
 		return err
 	}

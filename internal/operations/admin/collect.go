@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -28,7 +29,8 @@ func (c *Client) collectStatus(ctx context.Context, isSufficient func(*Status) b
 
 func (c *Client) collectStatusWithin(ctx context.Context, replyTimeout time.Duration, isSufficient func(*Status) bool) (*Status, error) {
 	status, err := c.runStatusRound(ctx, replyTimeout, isSufficient)
-	if err == nil && c.isAbandoned(status.Configuration) { // The replies omitted the current configuration, whose epoch is lower.
+	// The replies omitted the current configuration, whose epoch is lower.
+	if err == nil && c.isAbandoned(status.Configuration) || errors.As(err, new(*NoStatusError)) && c.hasRevokedSource() {
 		return c.runStatusRound(ctx, replyTimeout, isSufficient)
 	}
 	return status, err
@@ -41,8 +43,11 @@ func (c *Client) runStatusRound(ctx context.Context, replyTimeout time.Duration,
 	}
 	defer close(round.done)
 	configuration := c.LearnConfiguration(nil)
-	if configuration == nil {
+	// The first answer may be from a revoked server, so it waits for a second one until surveyEnd.
+	var surveyEnd <-chan time.Time
+	if configuration == nil || c.hasRevokedSource() {
 		round.requestStatuses(ctx, c.seeds)
+		surveyEnd = time.After(transport.SurveyTimeout)
 	}
 	for {
 		endpoints := listEndpoints(configuration)
@@ -52,7 +57,8 @@ func (c *Client) runStatusRound(ctx context.Context, replyTimeout time.Duration,
 		}
 		// A seed that is no longer in a current configuration is not waited for.
 		isComplete := round.hasReplies(endpoints)
-		if configuration != nil && (isComplete || isSufficient != nil) {
+		isTrusted := configuration != nil && !c.hasRevokedSource() && (surveyEnd == nil || round.countAnswers() >= 2)
+		if isTrusted && (isComplete || isSufficient != nil) {
 			status := buildStatus(configuration, round.replies, time.Now())
 			if isComplete && status.WitnessMajority || isSufficient != nil && isSufficient(status) {
 				return status, nil
@@ -61,22 +67,12 @@ func (c *Client) runStatusRound(ctx context.Context, replyTimeout time.Duration,
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-surveyEnd:
+			surveyEnd = nil
 		case received := <-round.arrivals:
 			round.replies[received.endpoint] = received.reply
 			round.rejectRevokedServers()
 			configuration = c.LearnConfiguration(nil)
-		}
-	}
-}
-
-// rejectRevokedServers withdraws the replies that arrived before the news of their server's revocation.
-func (r *statusRound) rejectRevokedServers() {
-	for endpoint, reply := range r.replies {
-		if reply.process == nil || reply.process.server.Serial == "" {
-			continue
-		}
-		if err := r.client.revocations.CheckServer(reply.process.server); err != nil {
-			r.replies[endpoint] = processReply{err: err}
 		}
 	}
 }
@@ -120,7 +116,7 @@ func (r *statusRound) hasReplies(endpoints []wire.Endpoint) bool {
 }
 
 func (r *statusRound) finish(configuration *topology.View) (*Status, error) {
-	if configuration != nil {
+	if configuration != nil && !r.client.hasRevokedSource() {
 		return buildStatus(configuration, r.replies, time.Now()), nil
 	}
 	namesByProblem := map[string][]string{}
@@ -141,17 +137,20 @@ func (r *statusRound) finish(configuration *topology.View) (*Status, error) {
 
 func (c *Client) fetchProcessStatus(ctx context.Context, timeout time.Duration, endpoint wire.Endpoint) (*ProcessStatus, error) {
 	path := PathProcess
-	if known := c.LearnConfiguration(nil); known != nil && !c.isAbandoned(known) {
+	if known := c.LearnConfiguration(nil); known != nil && !c.isAbandoned(known) && !c.hasRevokedSource() {
 		path = fmt.Sprintf("%s?known_epoch=%d", path, known.Epoch)
 	}
 	process := &ProcessStatus{}
-	if err := c.callEndpoint(ctx, timeout, endpoint.Address, path, nil, process); err != nil {
+	if err := c.callEndpoint(context.WithValue(ctx, statusRequestKey{}, true), timeout, endpoint.Address, path, nil, process); err != nil {
 		return nil, err
 	}
-	if process.Node != nil {
+	if process.Node != nil && c.checkSource(process.server) == nil {
 		c.recordAbandonment(process.Node)
 	}
-	c.LearnConfiguration(process.Configuration)
+	c.learnConfigurationFrom(process.Configuration, process.server)
+	if err := c.checkSource(process.server); err != nil {
+		return nil, err
+	}
 	if process.Name != endpoint.Name {
 		return nil, fmt.Errorf("%s answers at %s", process.Name, endpoint.Address)
 	}

@@ -72,6 +72,9 @@ func (s *Status) explainProtocolMismatch() {
 	severity, consequence := SeverityWarning, ""
 	if !s.Writable {
 		severity, consequence = SeverityCritical, "writes wait; "
+		if s.primary != nil && !s.primary.HasConflict && s.primary.FreeBytes > 0 { // Its own reason takes the silent standbys for stopped.
+			s.Reason = "the primary " + s.Primary + " waits for its standbys, and some processes speak another protocol version"
+		}
 	} else if !s.WitnessMajority {
 		severity, consequence = SeverityCritical, "changes and failover wait; "
 	}

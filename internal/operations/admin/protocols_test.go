@@ -19,6 +19,8 @@ func TestProcessOfAnotherProtocolIsNotTakenForDown(t *testing.T) {
 			WaitingFor: "start witness-1, or run `epochlog failover --trust-disks`", Command: "epochlog failover --trust-disks",
 		}
 	}
+	primary := cluster.processes["main-1"].Node.Primary
+	primary.Writable, primary.Reason = false, "main-2 is not connected; start one"
 	status := cluster.getStatus()
 	report := CheckStatus(status, CheckOptions{})
 	require.Equal(t, "the severity", report.Severity, SeverityCritical)
@@ -30,7 +32,8 @@ func TestProcessOfAnotherProtocolIsNotTakenForDown(t *testing.T) {
 	}
 	encoded, err := json.Marshal(status)
 	require.NoError(t, err)
-	if text := string(encoded); strings.Contains(text, "failover --") || strings.Contains(text, "start witness") {
+	if text := string(encoded); strings.Contains(text, "failover --") || strings.Contains(text, "start witness") ||
+		strings.Contains(status.Reason, "start one") {
 		t.Errorf("the status advises an override or the start of a running process: %s", text)
 	}
 	plan, err := PlanWitnessOverride(status, false)

@@ -19,15 +19,14 @@ func (e *NoStatusError) Error() string {
 }
 
 // ListDistrustful takes the results of GetStatus, and returns the processes that have rejected the client's certificate in the
-// handshake, or have one from an authority that the client lacks. It returns nil if as many others have answered.
-func ListDistrustful(status *Status, err error) (names []string) {
+// handshake, or have one from an authority that the client lacks. answerCount is the number of those that have answered.
+func ListDistrustful(status *Status, err error) (names []string, answerCount int) {
 	var replies replySet
 	if failure, found := errors.AsType[*NoStatusError](err); found {
 		replies = failure.replies
 	} else if status != nil {
 		replies = status.replies
 	}
-	answerCount := 0
 	for endpoint, reply := range replies {
 		_, isInvalid := errors.AsType[*pki.InvalidServerError](reply.err)
 		if transport.IsAlert(reply.err) || isInvalid && errors.As(reply.err, new(x509.UnknownAuthorityError)) {
@@ -36,8 +35,5 @@ func ListDistrustful(status *Status, err error) (names []string) {
 			answerCount++
 		}
 	}
-	if len(names) <= answerCount {
-		return nil
-	}
-	return names
+	return names, answerCount
 }

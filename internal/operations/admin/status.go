@@ -42,7 +42,7 @@ type ProcessStatus struct {
 	IncompatiblePeers map[string]int `json:"incompatible_peers,omitempty"`
 
 	// server is the certificate with which the process answered.
-	server pki.Identity
+	server *pki.Identity
 }
 
 // Status summarizes the cluster. A nil number is unknown.
