@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -24,30 +25,50 @@ const (
 	maxConfigurationBytes = 4 << 20
 )
 
-// SurveyServers calls ask for every witness at once, and for the nodes too if too few witnesses answer. It returns
-// when most witnesses, and at least two servers, have answered, when all have failed, or after SurveyTimeout.
-// One answer is not enough, since it may be from a revoked server. The remaining calls continue.
+// SurveyServers calls ask for every witness at once. It returns when most witnesses, and at least two servers, have
+// answered, when all have failed, or after SurveyTimeout. One answer is not enough, since it may be from a revoked server.
+// The remaining calls continue.
+//
+// If too few witnesses answer, it asks two random nodes, and another for each that fails. Witnesses are also late
+// when thousands of clients start together, and asking every node would then multiply that load.
 func SurveyServers(witnesses, nodes []wire.Endpoint, ask func(wire.Endpoint) (hasAnswered bool)) {
+	const minAnswerCount = 2
 	results := make(chan bool, len(witnesses)+len(nodes))
-	pendingCount, missingCount := 0, max(2, len(witnesses)/2+1)
-	for _, group := range [][]wire.Endpoint{witnesses, nodes} {
-		for _, server := range group {
-			go func() { results <- ask(server) }()
+	pendingCount, missingCount := 0, max(minAnswerCount, len(witnesses)/2+1)
+	startCall := func(server wire.Endpoint) {
+		pendingCount++
+		go func() { results <- ask(server) }()
+	}
+	for _, witness := range witnesses {
+		startCall(witness)
+	}
+	nodeOrder := rand.Perm(len(nodes))
+	askNodes := func(count int) {
+		for ; count > 0 && len(nodeOrder) > 0; count, nodeOrder = count-1, nodeOrder[1:] {
+			startCall(nodes[nodeOrder[0]])
 		}
-		pendingCount += len(group)
-		for isLate, timeout := false, time.After(SurveyTimeout/2); pendingCount > 0 && !isLate; {
-			select {
-			case hasAnswered := <-results:
-				pendingCount--
-				if hasAnswered {
-					missingCount--
-				}
-				if missingCount == 0 {
-					return
-				}
-			case <-timeout:
-				isLate = true
+	}
+	lateTimer, timeout := time.After(SurveyTimeout/2), time.After(SurveyTimeout)
+	for missingCount > 0 {
+		if pendingCount < missingCount {
+			askNodes(missingCount - pendingCount)
+		}
+		if pendingCount == 0 {
+			return
+		}
+		select {
+		case hasAnswered := <-results:
+			pendingCount--
+			if hasAnswered {
+				missingCount--
+			} else if lateTimer == nil {
+				askNodes(1)
 			}
+		case <-lateTimer:
+			lateTimer = nil
+			askNodes(minAnswerCount)
+		case <-timeout:
+			return
 		}
 	}
 }
