@@ -3,11 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
@@ -98,21 +101,43 @@ func (l *revocationLoader) prepareHandshake() {
 	})
 }
 
+// sharedFetches lets the Clients of a process that start together share their handshakes with the witnesses.
+var sharedFetches singleflight.Group
+
+type fetchResult struct {
+	configuration *topology.View
+	server        pki.Identity
+}
+
 // adoptConfiguration reports whether source has answered, and is not revoked.
 func (l *revocationLoader) adoptConfiguration(source Endpoint) bool {
-	configuration := l.fetchConfiguration(context.Background(), source, "")
+	key := fmt.Sprintln(l.options.Cluster, l.dialer.Credentials.GetIdentity().Serial, source.Name, source.Address)
+	result, err, _ := sharedFetches.Do(key, func() (any, error) {
+		configuration, server, err := l.dialer.FetchConfiguration(context.Background(), source, "")
+		return fetchResult{configuration, server}, err
+	})
+	fetched, _ := result.(fetchResult)
+	if err != nil || l.dialer.Credentials.CheckServer(fetched.server) != nil { // The Client that dialed may know fewer revocations.
+		return false
+	}
+	configuration := l.mergeConfiguration(fetched.configuration, fetched.server)
 	if configuration != nil {
 		l.members.LearnConfiguration(time.Now(), configuration)
 	}
 	return configuration != nil
 }
 
-// fetchConfiguration merges the revocations and removals of the answer. It returns nil if source gives none, or is revoked.
+// fetchConfiguration returns nil if source gives no answer, or is revoked.
 func (l *revocationLoader) fetchConfiguration(ctx context.Context, source Endpoint, query string) *topology.View {
 	configuration, server, err := l.dialer.FetchConfiguration(ctx, source, query)
 	if err != nil {
 		return nil
 	}
+	return l.mergeConfiguration(configuration, server)
+}
+
+// mergeConfiguration learns the revocations and removals that server has reported. It returns nil if server is revoked.
+func (l *revocationLoader) mergeConfiguration(configuration *topology.View, server pki.Identity) *topology.View {
 	if l.learned.Merge(configuration.Revocations) && l.hasAccepted.Load() {
 		l.hasAdded.Store(true)
 	}
