@@ -152,6 +152,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A client returned to an override that it had left](bugs/bug-client-returns-to-abandoned-override.md)
 - [Clocks decided between two overrides at separate sites](bugs/bug-clocks-order-separate-overrides.md)
 - [Clones held more connections than documented](bugs/bug-clones-exceed-connection-limit.md)
+- [The commands kept the configuration of a revoked server](bugs/bug-commands-keep-a-revoked-configuration.md)
 - [A large commit inflated the measured capacity](bugs/bug-commit-confirms-its-own-bytes.md)
 - [Commits waited behind a frame of the lowest standby class](bugs/bug-commits-wait-behind-a-paced-frame.md)
 - [The committer could block in `statx`](bugs/bug-committer-calls-statx.md)
@@ -244,6 +245,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A lowered record limit refused valid appends](bugs/bug-lowered-record-limit.md)
 - [A bad sector was never repaired, and kept the node from starting](bugs/bug-medium-error.md)
 - [Lagging nodes used up the timeout of a read with MinOffset (partly open)](bugs/bug-min-offset-spends-timeout-on-lagging-nodes.md)
+- [A certificate was issued that the primary rejected](bugs/bug-minority-has-retired-the-authority.md)
 - [Three misleading reports of lost or cold log](bugs/bug-misleading-archive-reports.md)
 - [A rolling upgrade could stop an attached database](bugs/bug-mixed-releases-stop-the-database.md)
 - [The simulator took a fetch of inherited log for a violation](bugs/bug-inherited-log-fails-the-supply-check.md)
@@ -277,6 +279,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A restart cut off a last flush that ended in zeros](bugs/bug-patch-ending-in-zeros-is-dropped.md)
 - [Password file lines that name a database were ignored](bugs/bug-pgpass-database-ignored.md)
 - [A read of one node failed if that node had been the primary](bugs/bug-pinned-read-needs-primary.md)
+- [A pipeline continued after a record of another stream](bugs/bug-pipeline-borrows-a-cursor.md)
 - [A pipeline's callbacks came out of order](bugs/bug-pipeline-callbacks-out-of-order.md)
 - [A polling reader never left a frozen node](bugs/bug-polling-reader-stays-on-frozen-node.md)
 - [PostgreSQL tests waited for warnings of a slow member](bugs/bug-postgres-tests-wait-for-slow-member-warnings.md)
@@ -362,6 +365,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A shorter window of a member hid trimmed records without a refusal](bugs/bug-shorter-window-hides-trimmed-records.md)
 - [A silent member could be removed with log that it had just copied](bugs/bug-silent-member-leaves-with-unreported-log.md)
 - [Reads by time started too early on a former primary](bugs/bug-since-on-former-primary.md)
+- [A stale writer passed its condition after a change had skipped lost epochs](bugs/bug-skipped-epochs-reuse-offsets.md)
 - [A retirement never ended if the spare's flushes were slow](bugs/bug-slow-candidate-blocks-retirement.md)
 - [A cluster that was short of CPU never appointed a primary](bugs/bug-slow-cluster-appoints-no-primary.md)
 - [The test of slow links failed on a busy machine](bugs/bug-slow-link-test-leaves-its-link.md)
@@ -395,6 +399,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A healthy striped link timed out](bugs/bug-stripe-timeout-counts-idle-time.md)
 - [A subscription's commits bypassed the log unnoticed](bugs/bug-subscription-bypasses-log.md)
 - [A subscription's worker kept a corrected synchronous_commit](bugs/bug-subscription-worker-keeps-async-commit.md)
+- [3,000 clients needed up to a minute to start](bugs/bug-survey-multiplies-handshakes.md)
 - [A suspend of the primary's machine starved its asynchronous standbys](bugs/bug-suspend-starves-async-standbys.md)
 - [An overloaded cluster cancels a switchover (open)](bugs/bug-switchover-canceled-under-overload.md)
 - [A switchover made a running standby detach its log](bugs/bug-switchover-detaches-late-standby.md)

@@ -32,7 +32,12 @@ The hard part is the bare offset of existing programs. The configuration's `Reus
 
 ## Limits
 
-- If a term starts directly after a checkpoint, the new primary does not know the last record's producer. An unacknowledged pipeline that continues there, in a reused range, is refused. Nothing wrong is stored.
-- A term that the witnesses force by themselves, because a member has not reported since they lost state, marks no range. It keeps the primary, and gives up records only if an override was lost with the witnesses' disks. Cursors detect that too.
+- If a term starts directly after a checkpoint, the new primary does not know the last record's producer. A client of 14876c23 that continues there, in a reused range, is refused. A later one [sends the term](bugs/bug-pipeline-borrows-a-cursor.md).
+- A term that the witnesses force by themselves marks a range [only if a member of the commit set is silent](bugs/bug-skipped-epochs-reuse-offsets.md). Otherwise it gives up only the records of a separate override, and its primary accepted that override's writers before the change too.
+- The first append of a PostgreSQL writer has no term. It is wrong only if, between its read and that append, an override replaces the end and another writer refills the log to exactly that offset.
+- A restore does not inherit the reused range of the archived cluster, so a bare offset at exactly the archive's end passes.
+
+An independent model tester checked the README's limit. It holds for every override but one that appoints a running synchronous standby, which now marks no range. `--trust-disks` after a power cut
+usually loses nothing, but a restored disk reports the same as an intact one. `check` used to say OK while released writers were refused, and now reports `offsets_untrusted`.
 
 The simulator checks that each conditional call follows the very record that its writer saw (`checkLastSeen`), and that each acknowledgement has the right term.

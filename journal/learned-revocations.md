@@ -15,18 +15,19 @@ the certificate, only its serial number revokes it until then.
 
 A client believed every server that its context did not revoke. It now fetches configurations at its start, and merges their revocations and removals.
 
-- **One answer is not enough**, since it may be the revoked server's. The client waits for most of its witnesses and at least two servers, asks the nodes after 250 ms, and goes on after 500 ms. Later answers still count, and close connections.
+- **One answer is not enough**, since it may be the revoked server's. The client waits for most of its witnesses and at least two servers, asks [two nodes](bugs/bug-survey-multiplies-handshakes.md) after 250 ms, and goes on after 500 ms. Later answers still count, and close connections.
   The wait overlaps the first handshake. Asking every node at once was rejected: a cluster can have 65, and thousands of clients start together.
 - **Revocations only accumulate**, and a fetch ignores the learned ones. Otherwise a revoked server that answers first could revoke the others, and never be contradicted. If two servers revoke each other, both are refused.
 - **A removal can be undone**, so it counts only while the client's view, which follows epochs and overrides, lacks the name.
 - **An empty process** refuses those certificates and names in its TLS layer until it has a configuration. To its state machine they are unreachable, which is always safe; shortening its list of seeds would have changed the witnesses' restart rule.
   It ignores the removals of a seed that reports its own, since that seed may be its only way to the successors.
-- The operator's client asks every listed process at once anyway. It withdraws the status of a server that turns out to be revoked, but keeps a configuration that such a server gave it first.
+- The operator's client asks every listed process at once anyway. It withdraws the status of a server that turns out to be revoked, and [replaces its configuration](bugs/bug-commands-keep-a-revoked-configuration.md).
 
-A client that hears only from the revoked server cannot be helped; the README's limits have the argument.
+A client that hears only from the revoked server cannot be helped; the README's limits have the argument. An independent model tester checked it: the messages and files are the same before and
+after the revocation, so only an expiry could tell them apart. Two servers that revoke each other could be ranked by a vote, but the keys of one lost site could then outvote a single honest server.
 
 ## A retired authority
 
 After the documented move to another root, `cert issue` still signed with the old key, and `cert renew` replaced a working certificate and its trusted roots. The issuer now takes the roots from the caller's own bundle,
 and verifies each certificate against them. If the caller still trusts both, the temporary certificate with which it fetches revocations shows it: it refuses if most handshakes fail by an alert or an unknown authority.
-One failure is not enough, since the command may be the repair of that very process, and an expired server is no evidence.
+With one root, one failure is not enough, since the command may be the repair of that very process, and an expired server is no evidence.
