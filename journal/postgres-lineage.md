@@ -25,7 +25,7 @@ and within the last two segments. The comparison then has one result, a common u
 |---|---|
 | After every checkpoint | A marker is activity, so an idle server would never skip a checkpoint again. |
 | In every segment without a commit | With `archive_timeout`, each marker causes a switch, and each switch a marker. |
-| **If a checkpoint's segment has none, or two segments in a row** | Chosen. Without `archive_timeout` an idle server settles. With it, one segment is switched for each `checkpoint_timeout`. The second condition covers a bulk load that is longer than `wal_keep_size`. |
+| **If a checkpoint's segment has none, or two segments in a row** | Chosen. Without `archive_timeout` an idle server settles. With it, up to two segments are switched for each `checkpoint_timeout`. The second condition covers a bulk load that is longer than `wal_keep_size`. |
 
 The receiver reads record headers only until the current segment has a unique record, and after it has started the append, so a busy database pays for one message in each segment.
 
@@ -49,3 +49,6 @@ Refusing each server that has recycled some of the log's WAL would refuse nearly
 | No system can admit a genuine server that has recycled the last commit | True of that state, but the state is avoidable. `restore-wal` and `fence --dsn` run before the recycling, and could refuse a server without `wal_keep_size`, as `postgres restore` avoids it by adding the setting. It is a known issue again. |
 | Only an accepted server has the slot | [False](bugs/bug-copied-slot-admits-copy.md). |
 | PostgreSQL 19 has the checkpoint's time at offset 72 | It agrees with copies of `pg_control.h` of versions 1902, 1903 and 1905. No such server was run. |
+| The backups of 14876c23 still attach | An idle database's backup did, since the upgraded receiver wrote a marker. If the database was lost before the upgrade, it was refused, and the previous backup attached. The refusal now says so. |
+| The marker's cost when idle | With `archive_timeout = 5s` and `checkpoint_timeout = 30s`, 7 segments in 100 s, which is two for each checkpoint. 14876c23 switched 3 in the 80 s after a backup. |
+| Its cost under load | `pgbench -N` with 8 clients gave 1958, 1985 and 2139 transactions/s, alternating with 2150, 1997 and 2211 for 14876c23. That compares whole builds, on three cores of an overloaded host, without a measured flush latency, so it rules out only a large cost. |

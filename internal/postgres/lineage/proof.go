@@ -65,7 +65,8 @@ func CheckIdentity(ctx context.Context, a *logview.View, source *pgserver.Server
 	if isReplayed, err := hasReplayedLastTransaction(ctx, a, source, shared); isReplayed || err != nil && !pgserver.IsLoginRefused(err) {
 		return err
 	}
-	return fmt.Errorf("%w before %s: that came from %s, and this server has no commit of it; %s, with wal_keep_size set; "+
+	return fmt.Errorf("%w before %s: that came from %s, and this server has no commit of it; %s, with wal_keep_size set, "+
+		"and an earlier backup if this one has replayed no commit; "+
 		"or to keep this server's data instead, start the log over with `epochlog trim`, and take a new base backup",
 		ErrUnproven, shared, cmp.Or(last.Host, "an unknown host"), adviceToRestore)
 }
