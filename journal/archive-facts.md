@@ -74,3 +74,5 @@ These held: a hold and an unrecorded release across an upgrade from 14876c23, an
 
 It also checked the README's limit on an object that nobody has read. The first part holds: two runs that differ only in damage after the last read look the same to every node until the next read, and keeping a copy until then means never releasing one.
 So does the part on a node that crashes before it answers, since that run equals one without the read.
+The former wording, "a failed read of which no record survives", also covered a read that had answered without a primary. That was preventable, so [the node now stores it](bugs/bug-uncommitted-hold-is-dropped.md).
+What remains is a node that can reach neither another node nor the store, and to the others that is again a run without the read.

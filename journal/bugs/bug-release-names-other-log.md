@@ -13,4 +13,5 @@
 | A suspected object, after a restart in an outage | A release ends every suspicion before its offset | It names the suspected log, and ends only what it names | `sim.TestReleaseNamesTheSuspectedLogWhoseHoldItEnds` |
 
 - **Cost:** after a release with no known end, the operator must run it again when the store returns, and the hole is recorded as a loss.
+  4 of 700 seeds did that, so the simulator now permits the loss of exactly the log that the store lacked at such a release, and its operator repeats the command.
 - **Rejected:** never merging. More than 64 scattered held losses in a store that refuses writes could then fill the disks, with no remedy but to give up the whole archive.

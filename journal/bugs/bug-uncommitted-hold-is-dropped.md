@@ -4,5 +4,6 @@
 - **Symptom:** the witnesses were down and the store was full when `verify` found a damaged object. Every node crashed 3 s later. After the restart, the only node with that segment released it, and 200 records were lost without a finding.
 - **Cause:** the suspected log had moved from the ledger to the configuration, which cannot change without witnesses.
 - **Fix:** the archive's account in the ledger has the suspected log that the configuration lacks. Every standby gets it, and it outlasts an override. The same field brings the holds of an earlier release.
-- **Cost:** two more ledger messages to each asynchronous standby for each suspicion.
-- **Test:** `sim.TestUncommittedHoldOfABadObjectSurvivesACrashOfEveryNode`.
+  Without a primary there is no ledger either, which lost the hold in 14876c23 too. So each node also stores the failed reads of its report.
+- **Cost:** two more ledger messages to each asynchronous standby for each suspicion, and two writes of its reporter's metadata.
+- **Test:** `sim.TestUncommittedHoldOfABadObjectSurvivesACrashOfEveryNode`, `sim.TestFailedReadWithoutAPrimarySurvivesACrashOfItsNode`.

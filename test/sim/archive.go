@@ -288,12 +288,27 @@ func (s *simulation) releaseArchiveHold() {
 		return
 	}
 	isLost := func(missing ids.RangeSet) bool {
-		return (s.hasLostDisk || s.ledger.isLossAllowed) && len(s.selectGone(missing, s.getNewest())) > 0
+		gone := s.selectGone(missing, s.getNewest())
+		return (s.hasLostDisk || s.ledger.isLossAllowed) && len(gone) > 0 || len(gone.Intersect(s.ledger.unnamed)) > 0
 	}
 	if status := n.getStatus().Primary.Archive; status != nil && (status.Extent != nil && isLost(status.Extent.Missing) || s.hasLostDisk && strings.Contains(status.Failure.Message, "log is damaged")) {
 		s.count("operator released the archive's hold")
 		s.submitChange(s.drawRunningWitness(), makeArchiveRelease(status))
 	}
+}
+
+// recordUnnamedRelease permits the loss of the unarchived log before a release whose ranges do not reach its offset.
+func (s *simulation) recordUnnamedRelease(previous *topology.View, change topology.Change) {
+	isRelease := change.Kind == topology.KindSkipArchive || change.Kind == topology.KindDropArchiveHold
+	if !isRelease || change.Lost.GetEnd().Offset >= change.Offset {
+		return
+	}
+	end := s.getNewestTimeline().getTip().getEnd()
+	if next := s.findRecords(ids.NewSuffix(ids.Point{Offset: change.Offset})); next != nil {
+		end = next.Start
+	}
+	unarchived := ids.NewRangeSet(ids.Range{End: end}).Subtract(s.getArchivedCopy(previous))
+	s.ledger.unnamed, s.ledger.causes.excused = s.ledger.unnamed.Union(unarchived), s.ledger.causes.excused.Union(unarchived)
 }
 
 // makeArchiveRelease returns the change of `archive release`.

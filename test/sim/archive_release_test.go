@@ -180,7 +180,7 @@ func TestReleaseAfterAnOverrideInAnOutageGivesUpNoArchivedObject(t *testing.T) {
 		applyToEach(c.listHosts(kindNode), (*host).startProcess)
 		c.waitForWrites()
 		c.runFor(2 * time.Second)
-		c.require(c.getArchiveStatus().Extent == nil, "the archive's extent is known after the override")
+		c.require(c.getArchiveStatus().IsEndUnknown, "the archive's end is known after the override")
 		c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
 		c.waitFor("the hold has ended", func() bool { return c.n4.getNode().first > unarchived })
 		c.deleteSegments(func(stored archive.Segment) bool { return stored.Key == segment.Key })
@@ -191,5 +191,21 @@ func TestReleaseAfterAnOverrideInAnOutageGivesUpNoArchivedObject(t *testing.T) {
 		})
 		c.store.faultyUntil = c.now
 		c.waitFor("n6 has filled each hole", func() bool { return len(c.getArchiveStatus().Extent.Ranges) == 1 })
+	})
+}
+
+// Without a primary and with a full store, only the node that has read the object knows of its damage.
+func TestFailedReadWithoutAPrimarySurvivesACrashOfItsNode(t *testing.T) {
+	runScenario(t, giveWindowOf512KiB, func(c *scenario) {
+		segment := c.archiveOlderLog()
+		c.flipObjectBit(segment.Key)
+		c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+		applyToEach(append([]*host{c.n1}, c.witnesses...), (*host).cutPower)
+		c.requireFailedRead(c.sync1, segment)
+		c.runFor(time.Second) // The reader's answer waits this long.
+		applyToEach(c.listHosts(kindNode), (*host).cutPower)
+		applyToEach(slices.Concat(c.witnesses, c.listHosts(kindNode)), (*host).startProcess)
+		err := c.checkReplacementBeforeRelease(segment)
+		c.require(err == nil, "%v", err)
 	})
 }

@@ -30,6 +30,8 @@ type ledger struct {
 	inherited []inheritedClaim
 	// causes says which log may be recorded as lost.
 	causes lossCauses
+	// unnamed is the unarchived log whose hold a release has ended without knowing where the archive ends.
+	unnamed ids.RangeSet
 	// isLossAllowed is set when a holder leaves with a last copy, by --allow-history-loss.
 	isLossAllowed bool
 }
@@ -262,6 +264,7 @@ func (s *simulation) updateLedger(previous, next *topology.View, change topology
 			h.unreported = h.admitted
 		}
 	}
+	s.recordUnnamedRelease(previous, change)
 	isLimit := slices.Contains([]topology.Kind{topology.KindDropHold, topology.KindDropArchiveHold, topology.KindSkipArchive}, change.Kind)
 	isWindowChanged := previous.Policy.History != next.Policy.History || previous.Policy.Archive != next.Policy.Archive ||
 		change.Kind == topology.KindSetMember && !reflect.DeepEqual(previous.FindMemberByName(change.Name).History, next.FindMemberByName(change.Name).History)

@@ -51,12 +51,12 @@ func countFreeRanges(cluster *Cluster, reservedCount int) int {
 func (c *Coordinator) listUnarchivedLog(cluster *Cluster) ids.RangeSet {
 	archive, agreed := cluster.Plan.Find(topology.ArchiveHolder), &cluster.Configuration.Archive
 	switch {
+	case cluster.isArchiveEndUnknown():
+		return nil
 	case agreed.ID == "" && len(agreed.Ancestors) > 0:
 		return ids.NewSuffix(agreed.Ancestors[len(agreed.Ancestors)-1].End)
 	case agreed.ID == "":
 		return ids.NewSuffix(ids.Point{})
-	case archive == nil || archive.Contact == retention.Unknown:
-		return nil
 	}
 	lacking := selectKnownLog(cluster.Plan).Subtract(archive.Has)
 	if c.isExtentCurrent && c.extent.IsPartial { // Has omits the objects that are yet to be listed.
@@ -69,6 +69,12 @@ func (c *Coordinator) listUnarchivedLog(cluster *Cluster) ids.RangeSet {
 		return held.Union(ids.NewSuffix(last))
 	}
 	return held
+}
+
+// isArchiveEndUnknown is true while the primary has neither an uploader's report nor an account in the ledger.
+func (c *Cluster) isArchiveEndUnknown() bool {
+	archive := c.Plan.Find(topology.ArchiveHolder)
+	return c.Configuration.Archive.ID != "" && (archive == nil || archive.Contact == retention.Unknown)
 }
 
 // selectKnownLog returns the log that the members have reported, readable or not.

@@ -109,6 +109,9 @@ func (w *Worker) HandleRead(now time.Time, err error) {
 	w.report.Read, w.readFailedAt = describeFailure(err), now
 }
 
+// RestoreSuspects takes the failed reads, which may be nil, that the node had stored before its restart.
+func (w *Worker) RestoreSuspects(stored *wire.ArchiveSuspects) { w.report.Suspects = stored }
+
 // HasSuspects reports whether a read has failed whose object the uploader has yet to check, or whose hold is not committed.
 func (w *Worker) HasSuspects() bool { return len(w.suspects)+len(w.report.Suspects.GetList()) > 0 }
 

@@ -43,7 +43,9 @@ func (n *Node) runArchiveJobs(now time.Time) {
 			complete: func(now time.Time, err error) { job.Complete(now, err); n.runArchiveJobs(now) },
 		})
 	}
-	if report := n.archive.GetReport(); n.sentArchiveReport.update(n.follower.link, report) {
+	report := n.archive.GetReport()
+	n.identity.ArchiveSuspects = report.Suspects
+	if n.sentArchiveReport.update(n.follower.link, report) {
 		n.follower.link.send(&report)
 	}
 }

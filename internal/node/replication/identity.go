@@ -12,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/history"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -40,6 +41,8 @@ type Identity struct {
 	// ArchiveFingerprint tells a store that has lost every object from another one.
 	ArchiveFingerprint string          `json:"archive_fingerprint,omitempty"`
 	DiskReplacement    DiskReplacement `json:"disk_replacement,omitzero"`
+	// ArchiveSuspects holds the failed reads of the node's report, of which no primary may have heard.
+	ArchiveSuspects *wire.ArchiveSuspects `json:"archive_suspects,omitempty"`
 }
 
 // directoryClaim says whose data directory this is.

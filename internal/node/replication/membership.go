@@ -60,6 +60,7 @@ func (n *Node) adoptConfiguration(now time.Time, offered *topology.View) bool {
 		n.disk.roleEpoch = next.Epoch
 	}
 	n.archive = n.archive.Reconfigure(previous, next)
+	n.identity.ArchiveSuspects = n.archive.GetReport().Suspects // Another generation has none.
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.keeper.DropPositions()
 	}

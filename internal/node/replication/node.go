@@ -150,6 +150,7 @@ func NewNode(options Options, now time.Time) *Node {
 	if configuration := node.GetConfiguration(); configuration != nil {
 		node.archive = node.archive.Reconfigure(nil, configuration)
 		node.location = wire.NewLocation(view)
+		node.archive.RestoreSuspects(node.identity.ArchiveSuspects)
 	}
 	return node
 }

@@ -287,7 +287,7 @@ func (p planner) describeArchiveRelease() {
 	if view == nil {
 		return
 	}
-	if view.Extent == nil && len(p.change.Lost) == 0 {
+	if view.IsEndUnknown {
 		p.addRisk("it is unknown where the archive ends, so what it lacks is reported as missing once the store answers; " +
 			"run the command again then")
 	} else if view.Extent != nil {

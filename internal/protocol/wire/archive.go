@@ -225,6 +225,8 @@ type ArchiveStatus struct {
 	// Release is what `archive release` would commit now, and OmittedLossCount the number of lost ranges that it has no room for.
 	Release          topology.ArchiveRelease `json:"release,omitzero"`
 	OmittedLossCount int                     `json:"omitted_loss_count,omitempty"`
+	// IsEndUnknown is true if Release omits the log that is not archived yet, since the primary does not know where that starts.
+	IsEndUnknown bool `json:"end_unknown,omitempty"`
 }
 
 // ArchiveCheck is the result of rereading the archived offsets from First up to End.
