@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -130,5 +132,72 @@ func TestFrequentTrimsReleaseLogBesideALongerWindow(t *testing.T) {
 			c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: offset})
 		}
 		delete(c.linkFaults, c.n6)
+	})
+}
+
+func TestDeletionWaitsUntilALongerWindowHasRepairedUndetectedDamage(t *testing.T) {
+	delayVerification := func(c *scenario) {
+		c.n6.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskVerify: 4 * time.Second}
+	}
+	faults := map[string]func(*scenario){
+		"no other fault": func(*scenario) {},
+		"switchover":     func(c *scenario) { delayVerification(c); c.runFor(time.Second); c.switchOver() },
+		"restart after the report": func(c *scenario) {
+			delayVerification(c)
+			c.runFor(time.Second)
+			c.n6.killProcess()
+			c.switchOver()
+			c.runFor(3 * time.Second)
+			c.n6.startProcess()
+		},
+	}
+	for cutName, cutWindow := range windowCuts {
+		for faultName, injectFault := range faults {
+			t.Run(cutName+", "+faultName, func(t *testing.T) {
+				runScenario(t, func(p *parameters) { keepHistoryBeyondTrim(p); disableReads(p) }, func(c *scenario) {
+					c.writeHistory(512 << 10)
+					c.runFor(time.Second)
+					c.n6.damageFirstSegment()
+					cutWindow(c)
+					injectFault(c)
+					c.waitFor("every other node has released log", func() bool {
+						return !slices.ContainsFunc(c.listHosts(kindNode)[:5], func(h *host) bool { return h.getNode().first == 0 })
+					})
+					c.requireCount("covered log lost its last copy", 0)
+					c.requireRecord(c.n6, 0)
+				})
+			})
+		}
+	}
+}
+
+// The trim precedes the log of the primary, which therefore cannot locate it.
+func TestTrimOfAMembersWindowWaitsUntilALongerOneHasRepairedUndetectedDamage(t *testing.T) {
+	windows := []topology.HistoryWindow{{Age: time.Hour}, {UntilTrim: true}}
+	runScenario(t, func(p *parameters) { disableReads(p); p.ownWindows = windows }, func(c *scenario) {
+		c.writeHistory(1 << 20)
+		c.runFor(time.Second)
+		c.n6.damageFirstSegment()
+		c.trimHalf()
+		c.waitFor("n5 has released log", func() bool { return c.n5.getNode().first > 0 })
+		c.requireCount("covered log lost its last copy", 0)
+		c.requireRecord(c.n6, 0)
+	})
+}
+
+// The ledger says that the trim was verified, so no later primary waits for n6 again.
+func TestVerifiedDeletionKeepsNoLogForAStoppedMember(t *testing.T) {
+	runScenario(t, keepHistoryBeyondTrim, func(c *scenario) {
+		c.writeHistory(512 << 10)
+		c.trimHalf()
+		c.setPolicy("history_bytes", "128KiB")
+		c.runFor(3 * time.Second)
+		c.n6.killProcess()
+		first := c.n4.getNode().first
+		c.switchOver()
+		c.writeHistory(256 << 10)
+		c.waitFor("n4 has released log that n6 has", func() bool { return c.n4.getNode().first > first+64<<10 })
+		c.require(c.findStandbyStatus(c.n6).UnconfirmedBytes == 0, "the nodes keep log until n6 reports")
+		c.n6.startProcess()
 	})
 }

@@ -179,6 +179,9 @@ func (k *Keeper) DescribeHolding(r *Replica) *wire.Holding {
 	if r.Configuration != nil {
 		holding.TrimOffset = r.Configuration.TrimOffset
 	}
+	if r.Member != nil {
+		holding.TrimPosition = k.log.FindReleaseLimit(r.Configuration.GetTrimOffset(r.Member))
+	}
 	finished := append(slices.Clip(detached), ids.Range{First: state.First, End: holding.Tail})
 	holding.First, holding.Damaged = finished[0].First.Position, ids.NewRangeSet(finished...).Subtract(holding.Ranges)
 	_, _, holding.IsTailDamaged = k.log.GetDamageAfter(holding.Tail.Position)

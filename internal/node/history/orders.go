@@ -57,6 +57,9 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 		limits.OwnFrom = p.keeper.measureWindow(c.Now, c.Saved.Position, *recipient.History)
 	}
 	directory := &wire.Directory{Epoch: limits.Epoch, SharedFrom: ids.UnboundedPoint.Position, Unavailable: p.plan.Unavailable, Verification: p.verification}
+	if recipient.History != nil {
+		directory.Verification = p.claimantVerification
+	}
 	if len(p.unverifiedArchive) > 0 && recipient.ID == p.findArchiveReader(c) {
 		directory.UnverifiedArchive = p.unverifiedArchive
 	}

@@ -76,6 +76,10 @@ type Planner struct {
 	lossProposedAt time.Time
 	verification   wire.Verification
 	handovers      map[ids.MemberID]handover
+	// claimantVerification replaces verification for the members with windows of their own.
+	claimantVerification wire.Verification
+	// deletionEpoch is that of the first wire.Verification that counts for an unverified deletion, or 0.
+	deletionEpoch ids.Epoch
 	// freeingUntil has the nodes that are releasing unconfirmed log for lack of space.
 	freeingUntil map[ids.MemberID]time.Time
 	// verificationEnd was the end of the log when the latest verification began, and unverifiedArchive is that of wire.Directory.
@@ -179,6 +183,9 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 		holders = append(holders, *archive)
 	}
 	ledger := &wire.Ledger{Epoch: c.getEpoch(), Saved: c.Saved.Position}
+	if previous := p.keeper.ledger; previous != nil {
+		ledger.VerifiedDeletion = previous.VerifiedDeletion
+	}
 	destroyed := p.destroyed
 	for index, holder := range holders {
 		holders[index].IsShortOfSpace = p.isShortOfSpace(c, holder.Member)
@@ -215,6 +222,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	if p.updateVerification(c); archive != nil {
 		p.holdStalledLog(c, archive.Stalled)
 	}
+	p.updateDeletion(c, ledger)
 	p.updateFreeingNodes(c.Now)
 	return p.makeOrders(c, own)
 }

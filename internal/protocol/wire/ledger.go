@@ -40,6 +40,12 @@ func (a *Account) DescribeSilentCopy() topology.SilentCopy {
 	}
 }
 
+// Deletion identifies the latest trim and change of a window after which a member's own window may have the last copy of log.
+type Deletion struct {
+	TrimOffset   ids.Offset `json:"trim_offset,omitempty"`
+	WindowsEpoch ids.Epoch  `json:"windows_epoch,omitempty"`
+}
+
 // Ledger is all that one primary must pass to the next. It is immutable. An old one only keeps
 // more log, and without one no log is released until every holder has reported.
 type Ledger struct {
@@ -47,6 +53,8 @@ type Ledger struct {
 	Accounts []Account `json:"accounts,omitempty"`
 	// Destroyed is log of earlier accounts that went with a disk or a member. It is listed until the baseline says whether that is a loss.
 	Destroyed ids.RangeSet `json:"destroyed,omitempty"`
+	// VerifiedDeletion is the last for which the members with windows of their own have read their copies.
+	VerifiedDeletion Deletion `json:"verified_deletion,omitzero"`
 	// Epoch and Saved are the primary's at that time.
 	Epoch ids.Epoch    `json:"epoch,omitempty"`
 	Saved ids.Position `json:"saved_position"`
@@ -89,7 +97,7 @@ func (l *Ledger) CountReports() (reportCount int) {
 
 // IsCloseTo reports whether later differs from l only in ends that have advanced by less than maxBytes.
 func (l *Ledger) IsCloseTo(later *Ledger, maxBytes int64) bool {
-	if l == nil || later == nil {
+	if l == nil || later == nil || l.VerifiedDeletion != later.VerifiedDeletion {
 		return l == later
 	}
 	isClose := func(from, to ids.Position) bool { return from <= to && int64(to-from) < maxBytes }
