@@ -41,6 +41,12 @@ func TestShorterWindowIsRefusedIfItHidesTrimmedRecords(t *testing.T) {
 				losses := c.getNewest().Losses
 				c.require(len(losses) == 1 && topology.FormatRanges(losses[0].Hidden) == hidden,
 					"the losses are %+v, expected %s", losses, hidden)
+				isLost := func() bool { return len(c.getNewest().Losses[0].ListLostRecords(nil)) > 0 }
+				c.require(isLost(), "%s count as restored, and no window covers them", hidden)
+
+				c.commitChange(c.attachCopies(topology.Change{Kind: topology.KindSetMember, Name: c.n6.Name, Key: "history", Value: "1h"}))
+				c.waitFor("the return of the hidden records is recorded", func() bool { return !isLost() })
+				c.requireRecord(c.n6, 0)
 				c.isLoadEnabled = true
 			})
 		})

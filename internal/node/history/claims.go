@@ -53,8 +53,8 @@ func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 		p.lossProposedAt = c.Now
 		return topology.Change{Kind: topology.KindRecordLoss, Lost: lost[:min(len(lost), topology.MaxLosses)], Reason: "a hold was dropped, or a disk or the archive lost it"}, true
 	}
-	if restored := p.findRestoredLog(c); len(restored) > 0 {
-		return topology.Change{Kind: topology.KindRecordRestoration, Restored: restored}, true
+	if restored, hidden := p.findRestoredLog(c), p.findRestoredHidden(c); len(restored) > 0 || len(hidden) > 0 {
+		return topology.Change{Kind: topology.KindRecordRestoration, Restored: restored, RestoredHidden: hidden}, true
 	}
 	return topology.Change{}, false
 }
@@ -76,6 +76,25 @@ func (p *Planner) findRestoredLog(c *Cluster) (restored ids.RangeSet) {
 		}
 	}
 	return restored
+}
+
+// findRestoredHidden returns the hidden records of one loss, if a member has them for an own window that has grown since.
+func (p *Planner) findRestoredHidden(c *Cluster) []topology.OffsetRange {
+	for _, loss := range c.Configuration.Losses {
+		if len(loss.Hidden) == 0 || loss.IsHiddenRestored {
+			continue
+		}
+		first, end := loss.Hidden[0].First, loss.Hidden[len(loss.Hidden)-1].End
+		hasRecords := func(stored ids.Range) bool { return stored.First.Offset <= first && end <= stored.End.Offset }
+		for _, member := range c.Configuration.Members {
+			holder := p.plan.Find(member.ID)
+			isKeeping := member.GetScope() == topology.ScopeOwn && !member.Retiring && member.LengthenedEpoch > loss.Epoch
+			if isKeeping && holder.Contact == retention.Confirmed && holder.Windows[1].Offset <= first && slices.ContainsFunc(holder.Has, hasRecords) {
+				return loss.Hidden
+			}
+		}
+	}
+	return nil
 }
 
 // findHoldStart returns the position from which the nodes keep all log for s, or an unbounded one.

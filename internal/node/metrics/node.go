@@ -68,7 +68,7 @@ var lossGauges = newGaugeGroup(nil, []gauge[[]topology.Loss]{
 	{"history_loss_timestamp_seconds", "When the latest loss of history that still lasts was recorded, or 0.",
 		func(losses []topology.Loss) float64 {
 			for _, loss := range slices.Backward(losses) {
-				if len(loss.ListRecords(loss.GetLostRanges())) > 0 {
+				if len(loss.ListLostRecords(nil)) > 0 {
 					return float64(loss.Time.Unix())
 				}
 			}

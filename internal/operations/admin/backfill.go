@@ -107,7 +107,7 @@ type Loss struct {
 func describeHistory(status *Status) HistoryStatus {
 	described := HistoryStatus{Losses: []Loss{}}
 	for _, loss := range status.Configuration.Losses {
-		described.Losses = append(described.Losses, Loss{loss.ListRecords(loss.Ranges), loss.Epoch, loss.Time, loss.Cause})
+		described.Losses = append(described.Losses, Loss{loss.ListRecords(), loss.Epoch, loss.Time, loss.Cause})
 	}
 	if status.primary != nil {
 		described.Unavailable = append([]topology.OffsetRange{}, topology.ListOffsetRanges(status.primary.Primary.Unavailable)...)
@@ -130,7 +130,7 @@ func (l *findingList) diagnoseLosses(status *Status) {
 		}
 	}
 	for _, loss := range status.Configuration.Losses {
-		if lost := loss.ListRecords(loss.GetLostRanges().Subtract(restored)); len(lost) > 0 && status.Time.Sub(loss.Time) < lossFindingAge {
+		if lost := loss.ListLostRecords(restored); len(lost) > 0 && status.Time.Sub(loss.Time) < lossFindingAge {
 			l.add(SeverityWarning, "history_lost", "epochlog history", "%s lost their last copy by epoch %d (%s); %s", topology.FormatRanges(lost), loss.Epoch, loss.Cause, advice)
 		}
 	}

@@ -158,6 +158,9 @@ type Change struct {
 	Until      time.Time      `json:"until,omitzero"`
 	Revocation Revocation     `json:"revocation,omitzero"`
 
+	// RestoredHidden is the Hidden of a Loss whose records are readable again.
+	RestoredHidden []OffsetRange `json:"restored_hidden,omitempty"`
+
 	// Windows and SilentCopies are those of the Baseline.
 	Windows      []BaselineWindow `json:"windows,omitempty"`
 	SilentCopies []SilentCopy     `json:"silent_copies,omitempty"`

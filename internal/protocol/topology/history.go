@@ -102,7 +102,7 @@ func summarizeChange(previous, current *View, change Change) string {
 	case KindRecordLoss:
 		return "recorded the loss of " + FormatRanges(ListOffsetRanges(change.Lost))
 	case KindRecordRestoration:
-		return "recorded the return of " + FormatRanges(ListOffsetRanges(change.Restored))
+		return "recorded the return of " + FormatRanges(append(ListOffsetRanges(change.Restored), change.RestoredHidden...))
 	case KindSetBaseline:
 		return "recorded which log the history windows must keep"
 	case KindFinishJoin:

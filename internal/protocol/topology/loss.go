@@ -60,11 +60,22 @@ type Loss struct {
 	Restored ids.RangeSet `json:"restored,omitempty"`
 	// Hidden holds the trimmed records that a change gave up, and whose segment the nodes keep. Their positions are unknown.
 	Hidden []OffsetRange `json:"hidden,omitempty"`
+	// IsHiddenRestored is true once a member's own window has had all of Hidden again.
+	IsHiddenRestored bool `json:"hidden_restored,omitempty"`
 }
 
-// ListRecords returns the records of ranges, which is a part of l.Ranges, and then the hidden ones.
-func (l *Loss) ListRecords(ranges ids.RangeSet) []OffsetRange {
-	return append(ListOffsetRanges(ranges), l.Hidden...)
+// ListRecords returns the records of Ranges, and then the hidden ones.
+func (l *Loss) ListRecords() []OffsetRange {
+	return append(ListOffsetRanges(l.Ranges), l.Hidden...)
+}
+
+// ListLostRecords returns those that are not restored, and not in stored either.
+func (l *Loss) ListLostRecords(stored ids.RangeSet) []OffsetRange {
+	lost := ListOffsetRanges(l.GetLostRanges().Subtract(stored))
+	if l.IsHiddenRestored {
+		return lost
+	}
+	return append(lost, l.Hidden...)
 }
 
 // GetLostRanges returns the log that has not been restored.
@@ -98,7 +109,7 @@ func (c *Configuration) truncateLosses(end ids.Point) {
 	for _, loss := range previous {
 		loss.Ranges, loss.Restored = loss.Ranges.Subtract(reused).SelectRecords(), loss.Restored.Subtract(reused)
 		loss.Hidden = selectOffsetsBefore(loss.Hidden, end.Offset)
-		if len(loss.ListRecords(loss.Ranges)) > 0 {
+		if len(loss.ListRecords()) > 0 {
 			c.Losses = append(c.Losses, loss)
 		}
 	}
@@ -117,6 +128,9 @@ func recordRestoration(c *Configuration, change Change) error {
 	for index := range c.Losses {
 		loss := &c.Losses[index]
 		loss.Restored = loss.Restored.Union(loss.Ranges.Intersect(ids.NewRangeSet(change.Restored...)))
+		if len(loss.Hidden) > 0 && slices.Equal(loss.Hidden, change.RestoredHidden) {
+			loss.IsHiddenRestored = true
+		}
 	}
 	return nil
 }
@@ -131,7 +145,7 @@ func (c *View) guardHistory(next *View, change Change) error {
 		return nil
 	}
 	subject, _ := c.FindHistorySubject(change)
-	if loss := c.describeAllowedLoss(change, next.FindMember(subject) != nil); len(loss.ListRecords(loss.Ranges)) > 0 {
+	if loss := c.describeAllowedLoss(change, next.FindMember(subject) != nil); len(loss.ListRecords()) > 0 {
 		next.addLoss(loss, change, "an operator allowed it: "+summarizeChange(c, next, change))
 	}
 	return nil
