@@ -23,6 +23,8 @@ Until that report, the log of the member's own window is *unconfirmed*, and the 
 | Keep the log until the member's epoch is that of the last trim | A member whose reports take longer than the time between two trims would stop all release. |
 | **The report has its trim offset, and the nodes keep the log from there** | Chosen. It needs no state in the configuration or the primary. |
 
+The log also stays unconfirmed [until the member has read its copy](bugs/bug-trim-trusts-unread-copy.md).
+
 A node stops keeping unconfirmed log at twice the free space at which a hold is dropped, and no hold is dropped while it has such a segment to release,
 or for 1 s after that. Without that second, 1 of 30 seeds dropped the hold between the node's report of the release and the return of the space.
 Only that node releases it. Before, a shorter policy made an ordinary hold of this log: in `TestLogThatAwaitsAReportIsReleasedBeforeAHoldIsDropped`, one full disk made every node release it.
@@ -42,6 +44,13 @@ A longer window still makes an ordinary hold, because the member may really have
   That costs one epoch when the member returns, which its log needed anyway.
 
 What is left is under "Limits" in the README: if no report exists when the window is set, a member that released the log and one that lost it leave the same disks.
+
+An independent model tester checked that argument, and it holds:
+
+- It concerns only log that had left every former window, which the member was free to release. The baseline still owes a former window its log without any report.
+- Storing each report with the witnesses would not decide it, because the member may release more after its last one.
+- Refusing the longer window until the member reports would save none of that log, and the others would go on releasing theirs.
+- Recording a loss whenever such a member returns empty would be a wrong answer whenever it had released the log.
 
 ## Four failures of earlier sweeps
 
