@@ -89,7 +89,8 @@ func (p *Planner) findRestoredHidden(c *Cluster) []topology.OffsetRange {
 		for _, member := range c.Configuration.Members {
 			holder := p.plan.Find(member.ID)
 			isKeeping := member.GetScope() == topology.ScopeOwn && !member.Retiring && member.LengthenedEpoch > loss.Epoch
-			if isKeeping && holder.Contact == retention.Confirmed && holder.Windows[1].Offset <= first && slices.ContainsFunc(holder.Has, hasRecords) {
+			isCovered := isKeeping && holder.Windows[1].Offset <= first
+			if isCovered && holder.Contact == retention.Confirmed && slices.ContainsFunc(holder.Has, hasRecords) {
 				return loss.Hidden
 			}
 		}
