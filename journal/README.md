@@ -203,6 +203,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A fence's timestamp was read on the clock of a later primary](bugs/bug-fence-time-of-earlier-primary.md)
 - [The fence trusted a check across a time in which nothing was checked](bugs/bug-fence-trusts-check-across-a-gap.md)
 - [The fence passed for an asynchronous primary that answered the receiver](bugs/bug-fenced-primary-is-half-checked.md)
+- [The first appointment of a restored cluster recorded disks without the inherited log](bugs/bug-first-appointment-records-disk-without-inherited-log.md)
 - [The first attach refused the server whose WAL it had stored](bugs/bug-first-attach-refuses-own-server.md)
 - [A following read by time returned earlier records](bugs/bug-follower-by-time-starts-early.md)
 - [A follower stayed on a deposed primary](bugs/bug-follower-stays-on-deposed-primary.md)
@@ -274,6 +275,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [After an override, a lagging standby served no reads](bugs/bug-override-stops-reads-of-a-lagging-standby.md)
 - [An override failed, or ended early, if a process was late](bugs/bug-override-takes-late-for-lost.md)
 - [Damage that a flush had overwritten was recorded as lost history](bugs/bug-overwritten-damage-is-recorded-as-loss.md)
+- [A directory with only `owner.json` kept its disk ID](bugs/bug-owner-file-outlives-its-log.md)
 - [A partial copy was appointed after every disk of the commit set was emptied](bugs/bug-partial-copy-replaces-emptied-commit-set.md)
 - [A partitioned witness revoked a certificate in use](bugs/bug-partitioned-witness-revokes-certificate-in-use.md)
 - [A restart cut off a last flush that ended in zeros](bugs/bug-patch-ending-in-zeros-is-dropped.md)

@@ -23,7 +23,7 @@ Nine of 15,000 seeds of 14876c23 made no progress for that reason. In each, a me
 
 ## Design
 
-- The ID belongs to the host's store, and all logs share it. It is in `log/owner.json`, so it moves and vanishes with the segments. `node.json` has a copy, which
+- The ID belongs to the host's store, and all logs share it. It is in `log/owner.json`, so it moves and vanishes with the segments. `metadata` has a copy, which
   is used if that file is damaged or deleted while the log remains. A node that cannot store a new ID does not start.
 - It is part of `topology.Process`, so swaps and failovers carry it without code of their own. An entry that loses its boot ID keeps it. The first appointment records every reporting member's.
   A member that misses it, under `--trust-disks`, gets the ID `any`: nothing is saved while its entry remains. The first version left that entry empty, and 1 of 4,600 seeds then waited for an override (the stored plan of seed 500373).
@@ -38,3 +38,25 @@ Deleted: the rules that set and cleared the flag, and the guess whether a cluste
 
 A stored commit set has no IDs, and the upgrade may find a full volume. So an entry without an ID names the fixed ID `upgraded`, which a directory gets if it has a stored configuration, a log directory
 and no `has_lost_log`. That needs no write. Any other directory gets a random ID, and counts as emptied, as it did. A fixed ID is enough, because it only has to differ from the member's later disks.
+
+## Check by an independent model tester
+
+On real processes, the witnesses were paused, 100 records were saved, and the whole commit set restarted with the change below. So no saved offset was known.
+
+| Change on every member | 14876c23 | Disk IDs |
+|---|---|---|
+| `log/` deleted | starts the log again | waits |
+| Segments deleted | waits | waits |
+| All of `log/` but `owner.json` deleted | starts the log again | waits, after [a fix](bugs/bug-owner-file-outlives-its-log.md) |
+| Every file but `owner.json` deleted | waits | waits, after that fix |
+| `owner.json` deleted, or the node's state | keeps all records | keeps all records |
+| Both deleted | keeps all records | waits, since nothing tells that log from a partial copy |
+| Two emptied; the third has an empty image from after its swap | starts the log again | starts the log again |
+| The same, with an image from before its first catch-up | waits | starts the log again |
+
+The last row is a cost of the design. It destroys every disk of the commit set, which the fault model excludes, and any known saved offset beyond the image refuses it.
+The image has what an intact member has whose state was never written, and that member must count.
+
+Upgrades with no, one and two emptied members kept every record; one with three, and an old-format image after the upgrade, waited. Two adoptions in a row, the second of a lost epoch with the
+number of the first, kept every record. After the loss of a site or of most witnesses' disks, the refused changes committed once an override had appointed a primary.
+Six faults planted in the disk IDs and in [the rules for lost epochs](bugs/bug-change-reuses-a-lost-epoch.md) each failed a test.

@@ -45,3 +45,8 @@ One run each, on two cores, with the former checks and with these.
 | A stall of 12 ms, not 25, replaces a standby | 3 of 3 seeds passed | 2 of 3 fail |
 
 A first version of the third fault only stopped the primary again after its resumption. Both checks passed it, probably because the primary answered a probe in between.
+
+## Review by an independent model tester
+
+Each excuse keeps its former condition and adds a measurement, so none is wider, with one exception. An interval runs from the sample before it to the one after it, so on
+saturated cores the short freeze can count up to 200 ms more than it did. The meter cannot tell the cluster's own use of the cores or the disk from another program's.

@@ -13,6 +13,8 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
+const manifestPath = "/log/hint"
+
 // loadDiskID starts a node after a power cut, and stores a configuration as it would.
 func loadDiskID(t *testing.T, memory *vfs.Memory, newDisk ids.DiskID) ids.DiskID {
 	t.Helper()
@@ -43,6 +45,8 @@ func TestDiskIDChangesOnlyIfTheLogDirectoryMayHaveBeenReplaced(t *testing.T) {
 		"corrupt owner.json": {func(m *vfs.Memory) error { return m.FlipBit(ownerPath, 8*50) }, "first"},
 		"deleted log":        {func(m *vfs.Memory) error { return m.Remove(ownerPath) }, "second"},
 		"deleted owner.json": {func(m *vfs.Memory) error { return errors.Join(storeSegment(m), m.Remove(ownerPath)) }, "first"},
+		"only owner.json":    {func(m *vfs.Memory) error { return m.Remove(manifestPath) }, "second"},
+		"deleted manifest":   {func(m *vfs.Memory) error { return errors.Join(storeSegment(m), m.Remove(manifestPath)) }, "first"},
 		"log of a peer":      {func(m *vfs.Memory) error { return wal.StoreOwner(m, "/", wal.Owner{Cluster: "own", Disk: "peer"}) }, "peer"},
 	} {
 		memory := vfs.NewMemory(0)

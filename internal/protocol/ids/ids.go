@@ -61,7 +61,8 @@ type DiskID string
 // UpgradedDisk is the ID of a data directory whose log predates disk IDs. A commit set entry without an ID names it.
 const UpgradedDisk DiskID = "upgraded"
 
-// AnyDisk is recorded for a member of the commit set that missed the first appointment. Nothing is saved while its entry remains.
+// AnyDisk is recorded for a member of the commit set that missed the first appointment, or lacked the inherited log then.
+// Nothing is saved while its entry remains.
 const AnyDisk DiskID = "any"
 
 // RequestID makes the retry of a configuration change idempotent.

@@ -50,10 +50,10 @@ func (c *Configuration) FindCommitSetDisk(id ids.MemberID) ids.DiskID {
 // hasCommitSetDisk reports whether report comes from a disk that has held every saved record. It may be an old image of that disk.
 func (c *Configuration) hasCommitSetDisk(report *Report) bool {
 	disk := c.FindCommitSetDisk(report.Process.Member)
-	if disk == ids.AnyDisk {
+	if c.Term == 0 || disk == ids.AnyDisk {
 		return report.End.Offset >= c.Archive.GetInheritedEnd()
 	}
-	return c.Term == 0 || disk != "" && (disk == report.Process.Disk || disk == report.ReplacedDisk)
+	return disk != "" && (disk == report.Process.Disk || disk == report.ReplacedDisk)
 }
 
 // IsCandidateNeeded reports whether an operator's change waits for the member id, or for any member, to enter the commit set.

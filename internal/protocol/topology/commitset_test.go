@@ -41,3 +41,19 @@ func TestMemberThatMissedTheFirstAppointmentCountsWithAnyDisk(t *testing.T) {
 	_, err = forced.ChooseBestLog(KindTrustDisks, evidence)
 	require.ErrorContains(t, err, "empty data_directory")
 }
+
+// Members 2 and 3 started without the data of their bundles, and member 1 is emptied before they have copied it.
+func TestFirstAppointmentRecordsNoDiskThatLacksTheInheritedLog(t *testing.T) {
+	genesis := newTestGenesis(t)
+	genesis.Archive.Ancestors = []Ancestor{{Cluster: "ancestor", End: makePoint(50)}}
+	evidence := &Evidence{Reports: []Report{makeReport(1, 50), makeReport(2, 0), makeReport(3, 0)}}
+	first, err := Apply(genesis, completeChange(genesis, Change{Kind: KindRecover, Evidence: evidence}))
+	require.NoError(t, err)
+	evidence.Reports[0] = makeReport(1, 0)
+	evidence.Reports[0].Process.Disk = "emptied"
+	_, err = first.ChooseBestLog(KindRecover, evidence)
+	require.ErrorContains(t, err, "empty data_directory")
+	evidence.Reports[1] = makeReport(2, 50)
+	_, err = first.ChooseBestLog(KindRecover, evidence)
+	require.NoError(t, err)
+}

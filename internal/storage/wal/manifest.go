@@ -170,6 +170,11 @@ func (l *Log) recoverManifest() error {
 	if errors.Is(err, envelope.ErrCorrupt) && !l.store.isSecondRecovery {
 		return errReadAgain
 	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := l.markOwnerIfEmptied(); err != nil {
+			return err
+		}
+	}
 	l.manifest, l.saved = stored, stored.saved
 	l.manifestBytes = max(l.computeManifestBytes(len(stored.detached)), int64(len(data))/2/l.blockSize*l.blockSize)
 	expected := bytes.Repeat(stored.encode(l.manifestBytes), 2)

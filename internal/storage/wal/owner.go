@@ -23,15 +23,15 @@ type Owner struct {
 	Cluster ids.ClusterID `json:"cluster"`
 	// Disk is empty in version 1.
 	Disk ids.DiskID `json:"disk,omitempty"`
+	// IsEmptied is true from a recovery that finds this file without its log, until a new Disk is stored.
+	IsEmptied bool `json:"emptied,omitempty"`
 }
 
 // LoadOwner refuses a data directory whose log another cluster has claimed. The owner is zero if the claim is missing or damaged.
 func LoadOwner(fileSystem vfs.FS, dataDirectory string, cluster ids.ClusterID) (owner Owner, err error) {
 	directory := filepath.Join(dataDirectory, logDirectoryName)
-	switch err := vfs.ReadDocument(fileSystem, filepath.Join(directory, ownerName), ownerFormatVersion, &owner); {
-	case errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err) || errors.Is(err, envelope.ErrCorrupt):
-		return Owner{}, nil
-	case err != nil:
+	switch owner, err = readOwner(fileSystem, directory); {
+	case err != nil || owner.Cluster == "":
 		return Owner{}, err
 	case owner.Cluster != cluster:
 		return Owner{}, fmt.Errorf("%s holds the log of cluster %s, not of cluster %s: move it away, and the node copies the log from its peers",
@@ -40,13 +40,45 @@ func LoadOwner(fileSystem vfs.FS, dataDirectory string, cluster ids.ClusterID) (
 	return owner, fileSystem.SyncDirectory(directory) // A killed process may have left its rename unsynced.
 }
 
-// IsLogMissing reports whether a data directory has neither a claim nor a segment, as after the deletion of its log directory.
+// readOwner returns the zero Owner if the file is missing or damaged.
+func readOwner(fileSystem vfs.FS, logDirectory string) (owner Owner, err error) {
+	err = vfs.ReadDocument(fileSystem, filepath.Join(logDirectory, ownerName), ownerFormatVersion, &owner)
+	if errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err) || errors.Is(err, envelope.ErrCorrupt) {
+		return Owner{}, nil
+	}
+	return owner, err
+}
+
+// IsLogMissing reports whether the log of a data directory was deleted: its claim says so, or it has neither a claim nor a segment.
 func IsLogMissing(fileSystem vfs.FS, dataDirectory string) (bool, error) {
-	names, err := fileSystem.List(filepath.Join(dataDirectory, logDirectoryName))
-	if errors.Is(err, fs.ErrNotExist) {
+	directory := filepath.Join(dataDirectory, logDirectoryName)
+	names, err := fileSystem.List(directory)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return true, nil
+	case err != nil || slices.ContainsFunc(names, isSegmentName):
+		return false, err
+	case !slices.Contains(names, ownerName):
 		return true, nil
 	}
-	return !slices.ContainsFunc(names, func(name string) bool { return name == ownerName || strings.HasSuffix(name, segmentSuffix) }), err
+	owner, err := readOwner(fileSystem, directory)
+	return owner.IsEmptied, err
+}
+
+func isSegmentName(name string) bool { return strings.HasSuffix(name, segmentSuffix) }
+
+// markOwnerIfEmptied is for a log without a manifest, which is written before the owner. Without a segment too, its files
+// were deleted, and the owner must record that before a new manifest hides it.
+func (l *Log) markOwnerIfEmptied() error {
+	names, err := l.fs.List(l.directory)
+	if err != nil || !slices.Contains(names, ownerName) || slices.ContainsFunc(names, isSegmentName) {
+		return err
+	}
+	owner, err := readOwner(l.fs, l.directory)
+	if err != nil || owner.Cluster == "" {
+		return err
+	}
+	return StoreOwner(l.fs, l.dataDirectory, Owner{Cluster: owner.Cluster, IsEmptied: true})
 }
 
 // StoreOwner claims the log in a data directory.
