@@ -31,3 +31,8 @@ after the revocation, so only an expiry could tell them apart. Two servers that 
 After the documented move to another root, `cert issue` still signed with the old key, and `cert renew` replaced a working certificate and its trusted roots. The issuer now takes the roots from the caller's own bundle,
 and verifies each certificate against them. If the caller still trusts both, the temporary certificate with which it fetches revocations shows it: it refuses if most handshakes fail by an alert or an unknown authority.
 With one root, one failure is not enough, since the command may be the repair of that very process, and an expired server is no evidence.
+
+## Checks
+
+An independent model tester disabled the fixes together, and saw the tests of revocations, the retired authority and the protocol mismatch fail.
+No test covers an empty witness's call of `RefuseFormerSeeds`; only the node's is covered.
