@@ -191,7 +191,7 @@ func (u *fileUpload) Commit() error {
 		return classifyFileError(err)
 	}
 	// An NFS client repeats a request whose response was lost, and then finds its own link.
-	source, sourceError := u.file.Stat()
+	source, sourceError := os.Stat(u.file.Name()) // The file is closed.
 	if linked, err := os.Stat(target); cmp.Or(sourceError, err) == nil && os.SameFile(source, linked) {
 		return nil
 	}
