@@ -139,6 +139,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`check` advised giving up a backlog](bugs/bug-backlog-reported-as-critical.md)
 - [A backup without its empty directories passed the trim, and did not restore](bugs/bug-backup-without-empty-directories.md)
 - [The first baseline hid a damaged last copy](bugs/bug-baseline-hides-damage.md)
+- [One batch made a segment of 27 times segment_bytes](bugs/bug-batch-exceeds-small-segment.md)
 - [Busy machines cause a needless swap (open)](bugs/bug-busy-machines-cause-a-swap.md)
 - [A canceled append spread the refusal of an oversized one](bugs/bug-cancellation-spreads-refusal.md)
 - [`cert list` omitted certificates, and did not mark revoked ones](bugs/bug-certificate-list-is-incomplete.md)
@@ -310,6 +311,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Receivers with different roles count as duplicate standbys](bugs/bug-receivers-with-different-roles.md)
 - [A `max_record_bytes` below 128 KiB stopped every COMMIT](bugs/bug-record-limit-stops-commits.md)
 - [A rejected certificate waited for a silent node](bugs/bug-rejection-waits-for-silent-node.md)
+- [A release gave up other log than the archive lacked](bugs/bug-release-names-other-log.md)
 - [Covered log was called released while the node released it](bugs/bug-released-before-the-view.md)
 - [Log of a returning member was called released](bugs/bug-released-while-a-returning-member-has-it.md)
 - [The removal of a stopped sole holder recorded no loss](bugs/bug-removal-of-stopped-holder-records-no-loss.md)
@@ -416,6 +418,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A node panicked when a truncation overtook the search for its intact end](bugs/bug-truncation-overtakes-intact-end.md)
 - [A failed rename stopped a node that discarded log](bugs/bug-truncation-rename-fails.md)
 - [One lost witness stopped an intact majority](bugs/bug-unapplied-voters-block-election.md)
+- [A crash dropped the hold of a bad object while no witness majority ran](bugs/bug-uncommitted-hold-is-dropped.md)
 - [A removal or a trim exited with 0 before it was in effect](bugs/bug-unconfirmed-change-exits-with-zero.md)
 - [The fence missed an exception that a restarted receiver had read](bugs/bug-unconfirmed-exception-loses-race-with-fence.md)
 - [One file that could not be written or deleted stopped all deletion](bugs/bug-undeletable-file.md)
