@@ -199,10 +199,15 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence forgot the last commit check with its receiver](bugs/bug-fence-forgets-commit-check.md)
 - [The fence trusted an old check of a primary that it could reach](bugs/bug-fence-ignores-reachable-primary.md)
 - [Settings of the fence's own connection changed its answer](bugs/bug-fence-inherits-session-settings.md)
+- [The fence missed a default that was set and reset without the log](bugs/bug-fence-misses-default-in-unsaved-wal.md)
+- [No receiver noticed a restart without the options during an outage of the log](bugs/bug-fence-misses-restart-during-outage.md)
+- [The fence took a server that was restarted twice for unchanged](bugs/bug-fence-misses-two-restarts.md)
 - [The fence kept a replica from catching up](bugs/bug-fence-starves-walreceiver.md)
+- [The fence took the replica for the old primary after their address had moved](bugs/bug-fence-takes-replica-for-ended-primary.md)
 - [The fence took a TLS alert for a lost primary](bugs/bug-fence-takes-tls-alert-for-silence.md)
 - [A fence's timestamp was read on the clock of a later primary](bugs/bug-fence-time-of-earlier-primary.md)
 - [The fence trusted a check across a time in which nothing was checked](bugs/bug-fence-trusts-check-across-a-gap.md)
+- [The fence trusted a shutdown checkpoint of a server that was known to run again](bugs/bug-fence-trusts-outdated-shutdown.md)
 - [The fence passed for an asynchronous primary that answered the receiver](bugs/bug-fenced-primary-is-half-checked.md)
 - [The first appointment of a restored cluster recorded disks without the inherited log](bugs/bug-first-appointment-records-disk-without-inherited-log.md)
 - [The first attach refused the server whose WAL it had stored](bugs/bug-first-attach-refuses-own-server.md)

@@ -57,4 +57,18 @@ A link to `pg_ctl` would start the real `postgres` beside it, so that is a scrip
 
 - Without the upgrade steps, a failover after the loss of the host is refused. Reproductions that fence a lost server with its settings in a file, or use a role without `pg_read_all_stats`, need those steps too.
 - An operator can no longer release waiting commits with a reload.
-- A restart without the options during an outage of the log was sometimes seen by a receiver that outlasted the outage. It is now within the limit on restarts.
+- The first version also deleted the checks during an outage of the log. They [are back](bugs/bug-fence-misses-restart-during-outage.md), as monitoring beside the stream.
+
+## Check of the limits
+
+An independent model tester checked each argument in the README.
+
+| Limit | Result |
+|---|---|
+| A default whose own `COMMIT` did not wait | Too wide. A server that answers [shows it in its WAL](bugs/bug-fence-misses-default-in-unsaved-wal.md), and a receiver can read it during an outage. It holds only for a server that is lost first. |
+| A restart with other arguments | It holds for a server that is lost first, and also covers `max_wal_senders = 0` in a file, with which no commit waits. The code applied it to [servers that answered](bugs/bug-fence-misses-two-restarts.md), and to [one that had been checked](bugs/bug-fence-trusts-outdated-shutdown.md). |
+| A client that takes a standby's name | It holds. The unsaved WAL of a server that answers has those commits, but also those of autovacuum and of a session's own `SET`, which look the same. |
+| A change after the fence | A restart cannot be prevented. A reload could be, by refusing each server that is not pinned although it answers; the operator gets the same by pinning it, as `check` advises. |
+| A standby that replays a reset over a day late | It holds in the same sense as the restart: a standby that replayed it at once looks the same, and counting both would make each promotion an exception for a default of any age. |
+
+A role without `pg_read_all_stats` still streams. Refusing it would stop every commit at an upgrade, and the fence refuses anyway, as `attach` and `check` say.

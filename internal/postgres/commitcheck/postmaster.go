@@ -21,7 +21,8 @@ const (
 FROM pg_catalog.pg_settings
 WHERE name IN ('synchronous_commit', 'synchronous_standby_names') AND source <> 'command line'`
 	postmasterQuery = `SELECT (` + unpinnedQuery + `), extract(epoch FROM pg_catalog.pg_conf_load_time()),
-pg_catalog.pg_current_wal_flush_lsn(), pg_catalog.pg_has_role('pg_read_all_stats', 'USAGE'), pg_catalog.quote_ident(current_user)`
+pg_catalog.pg_current_wal_flush_lsn(), pg_catalog.pg_has_role('pg_read_all_stats', 'USAGE'), pg_catalog.quote_ident(current_user),
+(` + pgserver.StartTimeQuery + `), coalesce(pg_catalog.pg_last_wal_replay_lsn(), '0/0')`
 	// statementsQuery lists the backends that are within a statement from before the last reload, which they apply only between statements.
 	statementsQuery = `SELECT pid FROM pg_catalog.pg_stat_activity WHERE backend_type = 'client backend' AND state NOT LIKE 'idle%'
 AND wait_event IS DISTINCT FROM 'SyncRep' AND coalesce(query_start, backend_start) < pg_catalog.pg_conf_load_time() ORDER BY 1`
@@ -31,9 +32,11 @@ AND wait_event IS DISTINCT FROM 'SyncRep' AND coalesce(query_start, backend_star
 type Postmaster struct {
 	// UnpinnedReason is empty if the server is pinned: synchronous_standby_names and synchronous_commit are on its command line.
 	UnpinnedReason string
-	// ReloadedAt is the time of its last reload or start.
-	ReloadedAt string
-	FlushedLSN walformat.LSN
+	// StartedAt is the time of its start, and ReloadedAt that of its last reload or start.
+	StartedAt, ReloadedAt string
+	FlushedLSN            walformat.LSN
+	// replayedLSN is where its recovery ended, or 0 if it started without one.
+	replayedLSN walformat.LSN
 	// Exceptions is set if the role lacks pg_read_all_stats, or a statement may have an earlier synchronous_commit.
 	Exceptions []wire.AsyncException
 	// HasPrivilege is true if the role sees the state of other roles' connections.
@@ -42,7 +45,7 @@ type Postmaster struct {
 
 // ReadPostmaster needs a connection of pgserver.ConnectSQL to a primary.
 func ReadPostmaster(ctx context.Context, server *pgserver.Server) (Postmaster, error) {
-	row, err := server.QueryRow(ctx, postmasterQuery, 5)
+	row, err := server.QueryRow(ctx, postmasterQuery, 7)
 	if err != nil {
 		return Postmaster{}, err
 	}
@@ -50,6 +53,10 @@ func ReadPostmaster(ctx context.Context, server *pgserver.Server) (Postmaster, e
 	if read.FlushedLSN, err = pglogrepl.ParseLSN(string(row[2])); err != nil {
 		return Postmaster{}, err
 	}
+	if read.replayedLSN, err = pglogrepl.ParseLSN(string(row[6])); err != nil {
+		return Postmaster{}, err
+	}
+	read.StartedAt = string(row[5])
 	if !read.HasPrivilege {
 		read.Exceptions = newUnverified("the role %s cannot see the server's other standbys and connections; "+
 			"run GRANT pg_read_all_stats TO %[1]s", row[4])
@@ -75,7 +82,12 @@ func (p Postmaster) IsPinned() bool { return p.UnpinnedReason == "" }
 // IsUnchangedSince reports whether the server has had its present settings since the check that stored state.
 // Otherwise they say nothing about the WAL before FlushedLSN.
 func (p Postmaster) IsUnchangedSince(state logview.SourceState) bool {
-	return p.IsPinned() && state.IsPinned || p.ReloadedAt == state.ReloadedAt
+	return p.IsPinned() && state.IsPinned && p.StartedAt == state.StartedAt || p.ReloadedAt == state.ReloadedAt
+}
+
+// HasRunSince reports whether this postmaster has certainly written all WAL from lsn on.
+func (p Postmaster) HasRunSince(lsn walformat.LSN) bool {
+	return p.replayedLSN != 0 && p.replayedLSN <= lsn
 }
 
 // IsReplicaPinned is Postmaster.IsPinned for a standby.

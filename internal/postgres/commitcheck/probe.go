@@ -3,12 +3,17 @@ package commitcheck
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
+
+// formerPrimaryQuery is false for a standby that has replayed a commit from after its own start, which another server has written.
+const formerPrimaryQuery = "SELECT (pg_catalog.pg_last_xact_replay_timestamp() > pg_catalog.pg_postmaster_start_time()) IS NOT TRUE"
 
 // Probe is a check of the old primary while no receiver streams from it.
 type Probe struct {
@@ -17,9 +22,11 @@ type Probe struct {
 	Err error
 	// IsSource is true if the server is a primary on the log's timeline.
 	IsSource bool
-	// HasEnded is true if it is a standby on that timeline, and the log has all of its WAL.
+	// HasEnded is true if it has become a standby on that timeline, and the log has all of its WAL.
 	HasEnded bool
 
+	systemID   walformat.SystemID
+	timeline   walformat.Timeline
 	catalog    Catalog
 	isUnpinned bool
 }
@@ -36,31 +43,109 @@ func ProbeServer(
 	}
 	isOnTimeline := checked.Flushed.Timeline == view.Last.Timeline
 	if checked.Conn.ParameterStatus("in_hot_standby") == "on" {
-		return Probe{HasEnded: isOnTimeline && checked.Flushed.LSN <= view.Last.GetEnd().LSN}
+		if isOnTimeline && checked.Flushed.LSN <= view.Last.GetEnd().LSN {
+			isFormerPrimary, _ := checked.QueryValue(ctx, formerPrimaryQuery) // A failure leaves the other proofs.
+			probe.HasEnded = isFormerPrimary == "t"
+		}
+		return probe
 	}
 	probe.IsSource = isOnTimeline
 	probe.Err = probe.readPrimary(ctx, view, stored, checked, receiverName)
 	return probe
 }
 
+// ProbeSettings reads the exceptions of the settings and the catalog of the primary at host, up to any failure. It needs no log.
+func ProbeSettings(ctx context.Context, host pgserver.Host, receiverName string) (probe Probe) {
+	ctx, cancel := context.WithTimeout(ctx, pgserver.SettingsTimeout)
+	defer cancel()
+	conn, err := host.ConnectPhysical(ctx)
+	if err != nil {
+		return Probe{Err: err}
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	checked := &pgserver.Server{Conn: conn, Host: host}
+	if probe.Err = checked.Describe(ctx); probe.Err != nil {
+		return probe
+	}
+	probe.systemID, probe.timeline = checked.SystemID, checked.Flushed.Timeline
+	var queried *pgserver.Server
+	if _, queried, probe.Err = probe.readSettings(ctx, checked, receiverName); probe.Err == nil {
+		_ = queried.Conn.Close(ctx)
+	}
+	return probe
+}
+
+// IsOfLog reports whether ProbeSettings has found the database and the timeline of view.
+func (p *Probe) IsOfLog(view *logview.View) bool {
+	return p.systemID == view.SystemID && p.timeline == view.Last.Timeline
+}
+
+// Merge returns the findings of two calls of ProbeSettings, or those of next if it has found another server.
+// isNew is true if next has an exception that p lacks.
+func (p Probe) Merge(next Probe) (merged Probe, isNew bool) {
+	if p.systemID != next.systemID || p.timeline != next.timeline {
+		return next, true
+	}
+	added := slices.DeleteFunc(slices.Clone(next.Exceptions), func(exception wire.AsyncException) bool {
+		return logview.HasException(p.Exceptions, exception.Name)
+	})
+	p.Exceptions, p.catalog.defaults = slices.Concat(p.Exceptions, added), next.catalog.addDefaults(p.catalog.defaults)
+	return p, len(added) > 0
+}
+
+// readSettings returns an open connection of pgserver.ConnectSQL, unless it fails.
+func (p *Probe) readSettings(
+	ctx context.Context, checked *pgserver.Server, receiverName string,
+) (current pgserver.Settings, queried *pgserver.Server, err error) {
+	if current, err = checked.ReadSettings(ctx); err != nil {
+		return current, nil, err
+	}
+	p.Exceptions = current.ListExceptions(receiverName)
+	if queried, err = pgserver.ConnectSQL(ctx, checked.Host); err != nil {
+		return current, nil, err
+	}
+	if p.catalog, err = ReadCatalog(ctx, queried); err != nil {
+		_ = queried.Conn.Close(ctx)
+		return current, nil, err
+	}
+	p.Exceptions = append(p.Exceptions, p.catalog.Exceptions...)
+	return current, queried, nil
+}
+
+// ScanUnsavedWAL follows ProbeServer. It adds an exception if the WAL that the log lacks has a change of the catalog that has taken
+// effect. The COMMIT of that change did not wait, and the catalog need not show its result any more.
+func (p *Probe) ScanUnsavedWAL(ctx context.Context, view *logview.View, checked *pgserver.Server) {
+	if !p.IsSource || p.Err != nil || logview.HasException(p.Exceptions, logview.UnverifiedException) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pgserver.SettingsTimeout)
+	defer cancel()
+	scanner := walformat.ChangeScanner{Format: checked.Format}
+	for from := view.Last.GetEnd().LSN; from < checked.Flushed.LSN; {
+		to := min(checked.GetSegmentStart(from)+checked.SegmentBytes, checked.Flushed.LSN)
+		wal, err := checked.ReadWAL(ctx, from, to)
+		if err != nil {
+			p.Err = fmt.Errorf("the log lacks WAL from %s, which could not be read: %w", from, err)
+			return
+		}
+		if included, _ := p.catalog.SplitChanges(scanner.Scan(from, wal)); len(included) > 0 {
+			p.Exceptions = append(p.Exceptions, newUnverified("the log lacks WAL from %s, in which a default of a role or database, "+
+				"or a subscription, was changed without waiting for the log", included[0].LSN)...)
+			return
+		}
+		from = to
+	}
+}
+
 // readPrimary keeps what it has read before a failure.
 func (p *Probe) readPrimary(
 	ctx context.Context, view *logview.View, stored logview.SourceState, checked *pgserver.Server, receiverName string,
 ) error {
-	current, err := checked.ReadSettings(ctx)
-	if err != nil {
-		return err
-	}
-	p.Exceptions = current.ListExceptions(receiverName)
-	queried, err := pgserver.ConnectSQL(ctx, checked.Host)
+	current, queried, err := p.readSettings(ctx, checked, receiverName)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = queried.Conn.Close(ctx) }()
-	if p.catalog, err = ReadCatalog(ctx, queried); err != nil {
-		return err
-	}
-	p.Exceptions = append(p.Exceptions, p.catalog.Exceptions...)
 	postmaster, err := ReadPostmaster(ctx, queried)
 	if err != nil {
 		return err
@@ -90,6 +175,9 @@ func (p *Probe) StoreResult(ctx context.Context, log logview.ReceiverLog, view *
 		state.AddExceptionName(exception.Name)
 	}
 	state.Defaults, state.IsPinned = p.catalog.addDefaults(state.Defaults), state.IsPinned && !p.isUnpinned
+	if view.HasSourceShutDown(ctx, *state) {
+		state.RunningLSN = view.Last.GetEnd().LSN
+	}
 	if state.EncodeJSON() == previous {
 		return nil
 	}

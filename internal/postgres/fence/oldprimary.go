@@ -26,6 +26,9 @@ const (
 	// undecidedTimeout is how long the fence waits for the end of a shutdown or of a check.
 	// It outlasts one attempt of the receiver, whose report may be that old.
 	undecidedTimeout = 2 * dsn.DefaultConnectTimeout
+	// reconnectTimeout is how long the fence of a silent server waits for the first report of a receiver.
+	// One that has outlasted an outage of the log may have read an exception meanwhile.
+	reconnectTimeout = 6 * wire.ReceiverReportInterval
 )
 
 // assessment is what is known of the old primary. Its UnverifiedReason is empty only if one of these proves that the
@@ -48,7 +51,7 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 	reporter := logClient.NewReceiverReporter()
 	defer reporter.Close()
 	var probe commitcheck.Probe
-	for deadline := time.Now().Add(undecidedTimeout); ; wait.Sleep(ctx, replayPollInterval) {
+	for startedAt := time.Now(); ; wait.Sleep(ctx, replayPollInterval) {
 		report, err := queryReceivers(ctx, reporter)
 		if err != nil {
 			return assessment{}, err
@@ -69,11 +72,13 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 			} else if err != nil {
 				return assessment{}, fmt.Errorf("save the check of the old primary: %w", err)
 			}
-			result.hasEnded = probe.HasEnded || view.EndsWithShutdown(ctx)
+			result.hasEnded = probe.HasEnded || view.HasSourceShutDown(ctx, result.stored)
 			result.addDetachedFindings(probe)
 		}
 		result.addUncheckedChanges(isDetached && options.DSN != "")
-		if !result.isUndecided || time.Now().After(deadline) {
+		isReportMissing := isDetached && len(report.ListedHosts) == 0 && !probe.IsSource && result.UnverifiedReason == ""
+		elapsed := time.Since(startedAt)
+		if elapsed > undecidedTimeout || !result.isUndecided && (!isReportMissing || elapsed > reconnectTimeout) {
 			return result, nil
 		}
 	}
@@ -129,7 +134,10 @@ func probeSource(ctx context.Context, view *logview.View, stored logview.SourceS
 	}
 	defer func() { _ = conn.Close(ctx) }()
 	receiverName := cmp.Or(stored.ApplicationName, options.ApplicationName)
-	return commitcheck.ProbeServer(ctx, view, stored, &pgserver.Server{Conn: conn, Host: host}, receiverName)
+	checked := &pgserver.Server{Conn: conn, Host: host}
+	probe := commitcheck.ProbeServer(ctx, view, stored, checked, receiverName)
+	probe.ScanUnsavedWAL(ctx, view, checked)
+	return probe
 }
 
 // addDetachedFindings applies while no receiver can check the server on request.
@@ -168,7 +176,7 @@ func (a *assessment) addStoredExceptions(found []wire.AsyncException, storedName
 	for _, name := range slices.Sorted(slices.Values(storedNames)) {
 		reason := fmt.Sprintf("at the last check of %s, commits did not wait because of %q", a.stored.Host, name)
 		if name == logview.UnverifiedException {
-			reason = a.stored.Host + " was reloaded or restarted after a receiver's last check, " +
+			reason = a.stored.Host + " was reloaded, restarted or changed after a receiver's last check, " +
 				"and the log lacks WAL whose commits may not have waited " +
 				"(a receiver can save it, after `epochlog postgres fence --lift` if the timeline is fenced)"
 		}
@@ -242,7 +250,7 @@ func confirmStoredState(ctx context.Context, logClient *client.Client, options O
 		}))
 		// A replica that is ahead of the log may show a later change, which hides the stored one.
 		result.addUncheckedChanges(candidate != nil && candidate.replayedLSN <= view.Last.GetEnd().LSN)
-		if stored.IsUnverified && !previous.stored.IsUnverified && !view.EndsWithShutdown(ctx) {
+		if stored.IsUnverified && !previous.stored.IsUnverified && !view.HasSourceShutDown(ctx, stored) {
 			result.setUnverified(false, "the receiver's last check could not show that the commits of %s wait for the log", stored.Host)
 		}
 		err = result.refuseUnaccepted(options.AcceptedNames)

@@ -54,6 +54,8 @@ type SourceState struct {
 	ApplicationName string `json:"application_name,omitempty"`
 	// StartedAt is when its postmaster started, which tells it from a copy at any address.
 	StartedAt string `json:"started_at,omitempty"`
+	// RunningLSN is a position at which the server was seen running. A shutdown checkpoint before it has not ended the timeline.
+	RunningLSN walformat.LSN `json:"running_lsn,omitempty"`
 	// ReloadedAt is the time of its last reload or start that a check has read.
 	ReloadedAt string `json:"reloaded_at,omitempty"`
 	// IsPinned is true if synchronous_standby_names and synchronous_commit are on the postmaster's command line.
@@ -155,8 +157,13 @@ func parseSourceState(encoded string) (SourceState, error) {
 	return state, nil
 }
 
-// EndsWithShutdown reports whether the log certainly ends with a shutdown checkpoint.
-func (a *View) EndsWithShutdown(ctx context.Context) (isShutDown bool) {
+// HasSourceShutDown reports whether the log ends with a shutdown checkpoint, and state, which is the log's, has no later start.
+func (a *View) HasSourceShutDown(ctx context.Context, state SourceState) bool {
+	return state.RunningLSN < a.Last.GetEnd().LSN && a.endsWithShutdown(ctx)
+}
+
+// endsWithShutdown reports whether the log certainly ends with a shutdown checkpoint.
+func (a *View) endsWithShutdown(ctx context.Context) (isShutDown bool) {
 	format, end := walformat.Format{Database: a.Database, PageBytes: walformat.DefaultPageBytes}, a.Last.GetEnd().LSN
 	from := format.GetNextPage(end) - 2*format.PageBytes
 	if wal, err := a.ReadWAL(ctx, a.History, from, end); err == nil {

@@ -6,24 +6,15 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 )
 
-// startTimeQuery selects when the postmaster started.
-const startTimeQuery = "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())"
-
-// ReadStartTime returns the StartedAt of a server, on a connection of ConnectSQL.
-func (s *Server) ReadStartTime(ctx context.Context) (string, error) {
-	row, err := s.QueryRow(ctx, startTimeQuery, 1)
-	if err != nil {
-		return "", err
-	}
-	return string(row[0]), nil
-}
+// StartTimeQuery selects when the postmaster started.
+const StartTimeQuery = "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())"
 
 // HasStartTime reports whether the server has been running since StartedAt, which is a StartedAt or empty.
 func (s *Server) HasStartTime(ctx context.Context, startedAt string) (bool, error) {
 	if startedAt == "" {
 		return false, nil
 	}
-	actual, err := s.QueryValue(ctx, startTimeQuery)
+	actual, err := s.QueryValue(ctx, StartTimeQuery)
 	return actual == startedAt, err
 }
 

@@ -117,6 +117,9 @@ func (r *receiver) run(ctx context.Context, dsns ...string) error {
 			return err
 		}
 		r.noteFailure(err, time.Since(retry.StartedAt))
+		storeCtx, cancel := context.WithTimeout(ctx, outageDelay)
+		_ = r.storeOutageChecks(storeCtx) // The next attempt repeats it.
+		cancel()
 		// Asking the log, not the server, finds the slot free at once and fills no server log with errors.
 		for hasOtherReceiver := pgserver.HasSQLState(err, pgserver.StateObjectInUse); hasOtherReceiver; {
 			hasOtherReceiver = r.reports.sendReport(ctx)
@@ -181,10 +184,17 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []pgserver.Host)
 // smart shutdown accepts no other, and waits for its commits. It returns nil at a timeline's end.
 func (r *receiver) runSessions(ctx context.Context, source *pgserver.Server) error {
 	defer source.Conn.Conn().Close()
+	checkCtx, cancel := context.WithCancel(ctx)
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	defer cancel()
+	host := source.Host
+	checking.Go(func() { r.checkDuringOutages(checkCtx, host) })
 	for retry := (logview.RetryTimer{MaxDelay: maxLogRetryDelay}); ; retry.Sleep(ctx) {
 		retry.StartedAt = time.Now()
 		err := r.runSession(ctx, source)
 		_, isOfLog := errors.AsType[logview.LogError](err)
+		r.reports.outage.isLogUnavailable.Store(isOfLog)
 		if !isOfLog || IsPermanent(err) || source.Conn.IsClosed() || ctx.Err() != nil {
 			return err
 		}
@@ -258,7 +268,7 @@ func quoteSlot(slot string) string { return `"` + slot + `"` }
 // findStart reads the log's end before the server's, which is then never
 // behind it merely because another receiver has appended. It also returns the log's state of the server's timeline.
 func (r *receiver) findStart(ctx context.Context, log logview.ReceiverLog, source *pgserver.Server) (logview.Cursor, logview.SourceState, error) {
-	bounds, primary, err := logview.DescribeLog(ctx, log)
+	bounds, primary, err := r.awaitLog(ctx, log)
 	if err != nil {
 		return logview.Cursor{}, logview.SourceState{}, logview.LogError{Err: err}
 	}

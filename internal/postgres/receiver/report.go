@@ -3,6 +3,7 @@ package receiver
 import (
 	"context"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ type reporter struct {
 	keepalive     atomic.Pointer[keepaliveReceipt]
 	// serverLSN is the end of the server's WAL, and savedLSN that of the log's.
 	serverLSN, savedLSN atomic.Uint64
+	// outage's hosts are reported as RefusingHosts, so that a fence waits until the log has stored their exceptions.
+	outage outageChecks
 
 	mutex  sync.Mutex
 	status wire.ReceiverStatus
@@ -36,6 +39,12 @@ type keepaliveReceipt struct {
 }
 
 func (r *reporter) getSavedLSN() walformat.LSN { return walformat.LSN(r.savedLSN.Load()) }
+
+func (r *reporter) isStreaming() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.status.State == wire.ReceiverStreaming
+}
 
 // recordKeepalive does not block.
 func (r *reporter) recordKeepalive() {
@@ -77,6 +86,7 @@ func (r *reporter) sendReport(ctx context.Context) (hasOtherReceiver bool) {
 	r.mutex.Lock()
 	status := r.status
 	r.mutex.Unlock()
+	status.RefusingHosts = slices.Concat(status.RefusingHosts, r.outage.listHosts())
 	if serverLSN := r.serverLSN.Load(); status.State == wire.ReceiverStreaming {
 		status.AheadBytes = serverLSN - min(serverLSN, r.savedLSN.Load())
 	}

@@ -58,6 +58,8 @@ type settingsWatcher struct {
 	timeline     walformat.Timeline
 	format       walformat.Format
 	wasLogEmpty  bool
+	// timelineLSN is where the server's timeline began, and sessionLSN the end of its WAL when the session did.
+	timelineLSN, sessionLSN walformat.LSN
 	// current, exceptions and unpinnedReason are the latest that could be read. exceptions excludes that of current.
 	current        pgserver.Settings
 	exceptions     []wire.AsyncException
@@ -71,8 +73,11 @@ type settingsWatcher struct {
 	workers    commitcheck.SubscriptionWorkers
 	correction commitcheck.ServerCorrection
 	unsaved    commitcheck.UnsavedCommits
-	// serverEnd is the end of the server's WAL after the last check that succeeded.
-	serverEnd walformat.LSN
+	// serverEnd is the end of the server's WAL after the last check that succeeded, and flushedEnd that of its flushed part.
+	serverEnd, flushedEnd walformat.LSN
+	// answeredCheckID is that of the last result that was published. The server is unverified until the log has the WAL before scanLSN.
+	answeredCheckID uint64
+	scanLSN         walformat.LSN
 	// state is the result in the form that the log stores. Its Changes are what remains of those up to lastChangeLSN.
 	state         logview.SourceState
 	lastChangeLSN walformat.LSN
@@ -93,6 +98,7 @@ func (r *receiver) newSettingsWatcher(
 		unsaved: commitcheck.NewUnsavedCommits(state), state: state, shared: newSharedState(state, r.reports.checkRequests),
 	}
 	w.state.Changes = nil
+	w.timelineLSN, w.sessionLSN = source.History[len(source.History)-1].Begin, source.Flushed.LSN
 	w.host.ApplicationName, w.host.ExpectedAddress, w.host.BuildFrontend = pgserver.CheckNamePrefix+r.options.ApplicationName, w.address, nil
 	w.host.OnNotice = w.correction.HandleNotice
 	return w
@@ -187,6 +193,7 @@ func (w *settingsWatcher) storeFindings() {
 func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (isSettled bool) {
 	exceptions := slices.Concat(w.current.ListExceptions(w.options.ApplicationName), w.exceptions)
 	if !w.isVerified {
+		w.state.RunningLSN = w.sessionLSN
 		reason := pgserver.DescribeProblem(fmt.Errorf("the receiver cannot check that commits wait for the log; "+
 			"it needs a free walsender, and pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))
 		exceptions = slices.Insert(exceptions, 0, wire.AsyncException{Name: logview.UnverifiedException, Reason: reason})
@@ -206,6 +213,9 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 		w.state.AddExceptionName(exception.Name)
 	}
 	w.shared.storeCheck(w.state, w.lastChangeLSN)
+	if unverifiedReason == "" {
+		unverifiedReason = w.awaitScannedWAL(ctx, checkID)
+	}
 	w.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", w.address, uint32(w.timeline)
 		status.Exceptions, status.CheckID = exceptions, checkID
@@ -214,6 +224,19 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 		isSettled = len(status.ListUnaccepted()) == 0 && (w.lastError == nil && unverifiedReason == "" || pgserver.IsLoginRefused(w.lastError))
 	})
 	return isSettled
+}
+
+// awaitScannedWAL returns a reason unless the stream has scanned the session's backlog, or for a fence all WAL up to the check.
+// That WAL may have changes whose COMMIT did not wait. The reason is not stored, since a mere lag must not forbid a failover.
+func (w *settingsWatcher) awaitScannedWAL(ctx context.Context, checkID uint64) (unverifiedReason string) {
+	if checkID != w.answeredCheckID {
+		w.scanLSN, w.answeredCheckID = w.flushedEnd, checkID
+	}
+	end := max(w.sessionLSN, w.scanLSN)
+	if commitcheck.AwaitSavedLSN(ctx, end, w.reports.getSavedLSN); w.reports.getSavedLSN() >= end {
+		return ""
+	}
+	return fmt.Sprintf("the log still lacks WAL before %s, which may show that commits did not wait", end)
 }
 
 // readServer notes each exception that it can read, and updates state only if it has read all.
@@ -261,16 +284,16 @@ func (w *settingsWatcher) readServer(ctx context.Context, isStreaming bool) erro
 		if next.Targets, err = source.ListTargets(ctx); err != nil {
 			return err
 		}
-		if next.StartedAt, err = source.ReadStartTime(ctx); err != nil {
-			return err
-		}
+	}
+	if next.StartedAt != postmaster.StartedAt {
+		next.StartedAt, next.RunningLSN = postmaster.StartedAt, w.sessionLSN
 	}
 	if !isAsync { // Otherwise ServerException covers that WAL.
 		w.noteUncheckedWAL(postmaster)
 	}
 	next.ReloadedAt, next.IsPinned = postmaster.ReloadedAt, postmaster.IsPinned()
 	w.state, w.lastChangeLSN, w.unpinnedReason = next, lastChangeLSN, postmaster.UnpinnedReason
-	w.exceptions = slices.Concat(unapplied, exceptions, standbys, postmaster.Exceptions)
+	w.exceptions, w.flushedEnd = slices.Concat(unapplied, exceptions, standbys, postmaster.Exceptions), postmaster.FlushedLSN
 	isInvalidated, err := source.IsSlotInvalidated(ctx, w.options.Slot)
 	if isInvalidated {
 		return pgserver.ErrSlotInvalidated
@@ -311,8 +334,8 @@ func (w *settingsWatcher) readDefaults(ctx context.Context, source *pgserver.Ser
 
 // noteUncheckedWAL makes the server unverified until the log has the WAL that it may have written with other settings.
 func (w *settingsWatcher) noteUncheckedWAL(postmaster commitcheck.Postmaster) {
-	// Commits wait for the log only from the first attach on, and a promotion does not restart a pinned server.
-	isFirstCheck := w.state.StartedAt == "" && (w.wasLogEmpty || postmaster.IsPinned())
+	// Commits wait for the log only from the first attach on, and a server that is pinned since its promotion has had no other settings.
+	isFirstCheck := w.state.StartedAt == "" && (w.wasLogEmpty || postmaster.IsPinned() && postmaster.HasRunSince(w.timelineLSN))
 	end, isPending := w.unsaved[logview.UnverifiedException]
 	if !isFirstCheck && !postmaster.IsUnchangedSince(w.state) && (!isPending || end != 0) {
 		w.unsaved[logview.UnverifiedException] = max(end, postmaster.FlushedLSN)

@@ -1,0 +1,218 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+)
+
+const unprotectedInOutage = "commits are not protected while the log is unavailable"
+
+// cancelCommit runs a statement whose COMMIT waits for the log, and cancels that wait, after which the statement takes effect.
+func (s *server) cancelCommit(statement string) {
+	s.t.Helper()
+	result := s.startCommit(statement)
+	waiting := "FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = '" + statement + "'"
+	s.awaitCondition("count(*) = 1 " + waiting)
+	s.execute("SELECT pg_cancel_backend(pid) " + waiting)
+	require.NoError(s.t, <-result)
+}
+
+// commitBetweenRestarts lets statement commit without the log, as the docs describe, and returns the server once it is pinned again.
+func (s *server) commitBetweenRestarts(name, statement string) *server {
+	s.t.Helper()
+	s.stop(syscall.SIGINT)
+	unpinned := s.restart(name, keepWALSetting)
+	unpinned.execute(statement)
+	unpinned.stop(syscall.SIGINT)
+	return s.restart(name, synchronousSetting, keepWALSetting)
+}
+
+func TestPostgresRestartOfAPinnedServerCountsUntilTheLogHasTheEarlierWAL(t *testing.T) {
+	t.Parallel()
+	for _, checker := range []string{"fence", "receiver", "receiver after a promotion"} {
+		t.Run(checker, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			f.initDatabase("primary", smallSegments)
+			primary, name := f.startServer("primary", synchronousSetting, keepWALSetting).awaitWritable(), "primary"
+			link, receiver := f.startProxiedReceiver(primary)
+			f.awaitVerifiedState(primary)
+			standby := f.startStandby(primary, "standby", "")
+			primary.execute("INSERT INTO commits VALUES (1)")
+			receiver.stop(syscall.SIGKILL)
+			if checker == "receiver after a promotion" {
+				primary.stop(syscall.SIGQUIT)
+				f.cluster.MustRun("", "postgres", "fence", "--dsn", standby.dsn)
+				standby.execute("SELECT pg_promote()")
+				primary, name = standby, "standby"
+				link.target.Store(new(primary.getAddress()))
+			}
+			primary = primary.commitBetweenRestarts(name, "SELECT pg_logical_emit_message(true, '', repeat('x', 16 << 20))")
+			if checker != "fence" {
+				link.bytesPerSecond.Store(256 << 10)
+				f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+				startedAt := primary.getValue("SELECT extract(epoch FROM pg_postmaster_start_time())::text")
+				f.awaitStoredText(fmt.Sprintf(`"started_at":%q`, startedAt))
+			}
+			f.expectStatus(3, acceptUnverified, "", "postgres", "fence")
+			if checker == "fence" {
+				f.startReceiver(primary)
+			}
+			link.bytesPerSecond.Store(0)
+			f.awaitDatabase("synchronous", isSynchronous)
+			f.cluster.MustRun("", "postgres", "fence")
+		})
+	}
+}
+
+func TestPostgresShutdownCheckpointIsNoProofAfterACheckOfTheRestartedServer(t *testing.T) {
+	t.Parallel()
+	for _, checker := range []string{"fence", "receiver"} {
+		t.Run(checker, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			f.initDatabase("primary", smallSegments)
+			primary := f.startUnpinnedServer("primary")
+			link, receiver := f.startProxiedReceiver(primary)
+			primary.stop(syscall.SIGINT)
+			receiver.stop(syscall.SIGTERM)
+			primary = primary.restart("primary", keepWALSetting)
+			primary.suspendBackgroundWriter() // It writes the first WAL of an idle server, after 15 s.
+			if checker == "fence" {
+				f.cluster.Run("", "postgres", "fence") // Either result is right.
+			} else {
+				receiver = f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+				f.awaitVerifiedState(primary)
+				receiver.stop(syscall.SIGKILL)
+			}
+			link.refuseConnections()
+			primary.changeSetting("synchronous_commit", "local")
+			primary.execute("INSERT INTO commits VALUES (1)")
+			f.expectStatus(3, acceptUnverified, "", "postgres", "fence")
+		})
+	}
+}
+
+// A virtual IP address can move to the replica before that is promoted.
+func TestPostgresFenceTakesNoReplicaAtThePrimarysAddressForTheEndedPrimary(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments)
+	primary := f.startUnpinnedServer("primary")
+	link, receiver := f.startProxiedReceiver(primary)
+	primary.suspendBackgroundWriter() // Its WAL might reach only the standby.
+	standby := f.startStandby(primary, "standby", "")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	standby.awaitCondition("count(*) = 1 FROM commits")
+	standby.stopStreaming()
+	primary.execute("INSERT INTO commits VALUES (2)")
+	receiver.stop(syscall.SIGKILL)
+	link.target.Store(new(standby.getAddress()))
+	primary.changeSetting("synchronous_commit", "local")
+	primary.execute("INSERT INTO commits VALUES (3)")
+	f.expectStatus(3, acceptUnverified, "", "postgres", "fence", "--dsn", standby.dsn)
+
+	standby.stop(syscall.SIGINT)
+	standby = f.restartStandby("standby", "")
+	standby.awaitCondition("count(*) = 2 FROM commits")
+	link.target.Store(new(standby.getAddress()))
+	var err error
+	if f.cluster.Run("", "postgres", "fence", "--dsn", standby.dsn).Status == 0 {
+		err = errors.New("the fence passed although the log lacks a returned COMMIT")
+	}
+	knownbug.ExpectFailure(t, "A restarted replica at the old primary's address passes for it", "the fence passed", err)
+}
+
+func TestPostgresFenceSeesWhatAReceiverReadDuringAnOutageOfTheLog(t *testing.T) {
+	t.Parallel()
+	for _, exception := range []string{"server", "role:postgres"} {
+		t.Run(exception, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, clustertest.NewStableTopology())
+			primary, receiver := f.startPrimary(keepWALSetting)
+			names := []string{"main-1", "main-2", "main-3", "east-1"}
+			require.NoError(t, f.cluster.Kill(names...))
+			if exception == "server" {
+				primary.stop(syscall.SIGQUIT)
+				primary = primary.restart("primary", keepWALSetting)
+			} else {
+				primary.cancelCommit("ALTER ROLE postgres SET synchronous_commit = local")
+			}
+			primary.execute("INSERT INTO commits VALUES (1)")
+			receiver.awaitOutput(unprotectedInOutage)
+			primary.stop(syscall.SIGQUIT)
+			require.NoError(t, f.cluster.Start(names...))
+			f.awaitStoredText(`"exceptions":["` + exception + `"]`)
+			receiver.stop(syscall.SIGKILL)
+			f.expectStatus(3, "--accept-async '"+exception+"'", "", "postgres", "fence")
+		})
+	}
+}
+
+func TestPostgresFenceSeesWhatTheLogsPrimaryReadWhileItRefusedAppends(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newLocalTopology())
+	primary := f.startCheckedPrimary(func(primary *server) {
+		f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress(), "--user", "postgres", "--wait")
+	})
+	status := f.cluster.GetStatus()
+	var standbyNames []string
+	for _, member := range status.Members {
+		if member.Name != status.Primary {
+			standbyNames = append(standbyNames, member.Name)
+		}
+	}
+	require.NoError(t, f.cluster.Kill(standbyNames...))
+	primary.stop(syscall.SIGQUIT)
+	primary = primary.restart("primary", keepWALSetting)
+	primary.execute("INSERT INTO commits VALUES (1)")
+	node := process{t: t, logPath: f.cluster.GetLogPath(status.Primary)}
+	clustertest.WaitUntil(t, func() error {
+		if !strings.Contains(node.readLog(), unprotectedInOutage) {
+			return fmt.Errorf("the log of %s lacks %q", status.Primary, unprotectedInOutage)
+		}
+		return nil
+	})
+	primary.stop(syscall.SIGQUIT)
+	require.NoError(t, f.cluster.Start(standbyNames...))
+	f.cluster.AwaitHealthy()
+	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
+}
+
+func TestPostgresFenceSeesADefaultThatWasSetAndResetWithoutTheLog(t *testing.T) {
+	t.Parallel()
+	for _, checker := range []string{"fence", "receiver"} {
+		t.Run(checker, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			f.initDatabase("primary", smallSegments)
+			primary := f.startServer("primary", synchronousSetting, keepWALSetting).awaitWritable()
+			link, receiver := f.startProxiedReceiver(primary)
+			receiver.stop(syscall.SIGKILL)
+			primary.executeLocally("PERFORM pg_logical_emit_message(true, '', repeat('x', 16 << 20))")
+			primary.cancelCommit("ALTER ROLE postgres SET synchronous_commit = local")
+			primary.execute("INSERT INTO commits VALUES (1)", "ALTER ROLE postgres RESET ALL")
+			if checker == "receiver" {
+				link.bytesPerSecond.Store(256 << 10)
+				f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+				f.awaitDatabase("attached", func(database *admin.DatabaseStatus) bool { return database.Attached })
+			}
+			f.expectStatus(3, acceptUnverified, "", "postgres", "fence")
+			if checker == "fence" {
+				f.startReceiver(primary)
+			}
+			link.bytesPerSecond.Store(0)
+			primary.execute("INSERT INTO commits VALUES (2)")
+			f.awaitDatabase("synchronous", isSynchronous)
+			f.cluster.MustRun("", "postgres", "fence")
+		})
+	}
+}
