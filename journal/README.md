@@ -223,6 +223,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Five ways to give up a copy before another was verified](bugs/bug-handover-skips-verification.md)
 - [`faults run` blamed a standby change for a wait that began before it](bugs/bug-harness-blames-change-for-earlier-wait.md)
 - [HELD omitted archived log in an outage of the store](bugs/bug-held-bytes-in-a-store-outage.md)
+- [Concurrent changes of defaults delayed all commits by a second](bugs/bug-held-commits-wait-for-backoff.md)
 - [A standby skipped the log that was held for it](bugs/bug-held-log-is-skipped.md)
 - [A node that could not upload a lost object kept all later log](bugs/bug-hole-pins-node-without-access.md)
 - [A process listened on loopback without a message](bugs/bug-host-name-binds-loopback.md)

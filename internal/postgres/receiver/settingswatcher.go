@@ -23,6 +23,21 @@ import (
 // changeBackoff spaces the checks while a change of the catalog is not yet visible.
 var changeBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: pgserver.AsyncSettingsInterval}
 
+// changeRetry applies changeBackoff to each change by itself, since all commits may be waiting for the check of the next one.
+type changeRetry struct {
+	lsn   walformat.LSN
+	delay time.Duration
+}
+
+// getNextDelay takes the LSN of the oldest change that a check has not included.
+func (c *changeRetry) getNextDelay(lsn walformat.LSN) time.Duration {
+	if lsn != c.lsn {
+		*c = changeRetry{lsn: lsn}
+	}
+	c.delay = changeBackoff.GetNextDelay(c.delay)
+	return c.delay
+}
+
 // applySettings logs each change in whether the server's own settings make commits wait for the log, and fails
 // once they have not for AsyncTimeout. No other exception ends the receiver, since all other commits would then wait.
 func (r *receiver) applySettings(current pgserver.Settings) error {
@@ -115,7 +130,7 @@ func (w *settingsWatcher) checkNewServer(ctx context.Context) {
 // watchSettings checks the server periodically, after each change of its catalog and at the log's request, until applySettings fails,
 // the slot is invalidated or ctx ends. It reports the session as streaming with the first result, so that `status` never lacks one.
 func (w *settingsWatcher) watchSettings(ctx context.Context) error {
-	var changeDelay time.Duration
+	var retry changeRetry
 	for {
 		select {
 		case <-w.reports.checkRequests: // This check answers it.
@@ -138,10 +153,7 @@ func (w *settingsWatcher) watchSettings(ctx context.Context) error {
 			delay = min(delay, pgserver.AsyncSettingsInterval)
 		}
 		if err == nil && len(w.state.Changes) > 0 {
-			changeDelay = changeBackoff.GetNextDelay(changeDelay)
-			delay = min(delay, changeDelay)
-		} else {
-			changeDelay = 0
+			delay = min(delay, retry.getNextDelay(w.state.Changes[0].LSN))
 		}
 		if err := w.applySettings(w.current); err != nil {
 			return err

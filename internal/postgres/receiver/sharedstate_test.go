@@ -35,3 +35,12 @@ func TestExcessChangesAreMergedIntoTheLast(t *testing.T) {
 	require.Equal(t, "count of changes", len(changes), maxPendingChanges)
 	require.Equal(t, "last change", changes[maxPendingChanges-1], walformat.CatalogChange{LSN: 100, IsMerged: true})
 }
+
+func TestBackoffStartsOverForEachChange(t *testing.T) {
+	var retry changeRetry
+	for range 20 {
+		retry.getNextDelay(100)
+	}
+	require.Equal(t, "delay for a change that stays invisible", retry.getNextDelay(100), changeBackoff.Max)
+	require.Equal(t, "delay for the next change", retry.getNextDelay(200), changeBackoff.Min)
+}
