@@ -417,7 +417,8 @@ func TestPostgresSessionThatStartsWithinARecordFindsNoChange(t *testing.T) {
 	receiver.stop(syscall.SIGKILL)
 	link.bytesPerSecond.Store(0)
 	f.startReceiver(primary)
-	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_logical_emit_message(true, '', 'last ' || 'record')")
+	// A page header can split one copy of the text.
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_logical_emit_message(true, '', repeat('last ' || 'record', 2))")
 	f.awaitStoredRecord(func(data []byte) bool {
 		if bytes.Contains(data, []byte(`"changes"`)) {
 			t.Fatalf("the log has the state %q, expected no change", data)
