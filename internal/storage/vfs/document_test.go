@@ -44,7 +44,9 @@ func FuzzReadDocument(f *testing.F) {
 	if err := WriteDocument(memory, "/document", 1, documentValue); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(memory.files["/document"].data)
+	valid, err := ReadFile(memory, "/document")
+	require.NoError(f, err)
+	f.Add(valid)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		memory := NewMemory(0)
 		require.ErrorIs(t, WriteFileAtomic(memory, "/document", data), nil)

@@ -293,7 +293,7 @@ func (m *Memory) countFreeBytes() int64 { return max(0, m.capacity-m.countUsedBy
 
 func (m *Memory) countUsedBytes() (usedBytes int64) {
 	for _, node := range m.files {
-		usedBytes += int64(len(node.data))
+		usedBytes += int64(node.data.size)
 	}
 	return usedBytes
 }

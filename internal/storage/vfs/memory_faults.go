@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -76,8 +77,8 @@ func (m *Memory) Crash() {
 		node := m.files[path]
 		writtenBlocks := node.listUnsyncedBlocks(m.blockSize)
 		node.persistSectors(m.drawSurvival())
-		m.destroyBlocks(node.durableData, writtenBlocks)
-		node.data, node.hasLostWrites = append(node.data[:0], node.durableData...), false
+		m.destroyBlocks(&node.durableData, writtenBlocks)
+		node.data, node.hasLostWrites = node.durableData.clone(), false
 	}
 }
 
@@ -100,31 +101,29 @@ func (n *inode) listUnsyncedBlocks(blockSize int) (offsets []int) {
 }
 
 // destroyBlocks overwrites some of the blocks at offsets, in half of the crashes.
-func (m *Memory) destroyBlocks(content []byte, offsets []int) {
+func (m *Memory) destroyBlocks(device *fileData, offsets []int) {
 	if len(offsets) == 0 || m.random.IntN(2) == 0 {
 		return
 	}
 	survives := m.drawSurvival()
 	for _, offset := range offsets {
-		if offset >= len(content) || survives() {
+		if offset >= device.size || survives() {
 			continue
 		}
 		pattern := byte(m.random.IntN(2) * m.random.IntN(256))
-		for index := offset; index < min(offset+m.blockSize, len(content)); index++ {
-			content[index] = pattern
-		}
+		device.applyMutation(mutation{offset, bytes.Repeat([]byte{pattern}, min(m.blockSize, device.size-offset))})
 	}
 }
 
 func (n *inode) persistSectors(survives func() bool) {
 	for _, change := range n.unsynced {
 		if change.data == nil && survives() {
-			n.durableData = change.applyTo(n.durableData)
+			n.durableData.applyMutation(change)
 		}
 		for len(change.data) > 0 {
 			length := min(len(change.data), SectorSize-change.offset%SectorSize)
 			if survives() {
-				n.durableData = mutation{change.offset, change.data[:length]}.applyTo(n.durableData)
+				n.durableData.applyMutation(mutation{change.offset, change.data[:length]})
 			}
 			change = mutation{change.offset + length, change.data[length:]}
 		}
@@ -141,8 +140,8 @@ func (m *Memory) Clone(seed uint64) *Memory {
 	copyInode := func(node *inode) *inode {
 		if copies[node] == nil {
 			copies[node] = &inode{
-				data:          slices.Clone(node.data),
-				durableData:   slices.Clone(node.durableData),
+				data:          node.data.clone(),
+				durableData:   node.durableData.clone(),
 				unsynced:      slices.Clone(node.unsynced),
 				durablePath:   node.durablePath,
 				unreadable:    slices.Clone(node.unreadable),
@@ -176,14 +175,11 @@ func (m *Memory) FlipBit(path string, bitIndex int64) error {
 	if node == nil {
 		return newPathError("flip bit", path, fs.ErrNotExist)
 	}
-	if bitIndex/8 >= int64(len(node.data)) {
+	if bitIndex/8 >= int64(node.data.size) {
 		return newPathError("flip bit", path, syscall.EINVAL)
 	}
-	for _, content := range [][]byte{node.data, node.durableData} {
-		if bitIndex/8 < int64(len(content)) {
-			content[bitIndex/8] ^= 1 << (bitIndex % 8)
-		}
-	}
+	node.data.flipBit(int(bitIndex))
+	node.durableData.flipBit(int(bitIndex))
 	return nil
 }
 

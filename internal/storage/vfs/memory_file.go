@@ -10,34 +10,15 @@ import (
 // inode is the content of a file in a Memory.
 type inode struct {
 	// data is what readers see, as from the page cache.
-	data []byte
+	data fileData
 	// durableData is what the device holds.
-	durableData []byte
+	durableData fileData
 	unsynced    []mutation
 	durablePath string
 	// unreadable holds the offsets of bytes whose blocks fail reads until they are overwritten.
 	unreadable []int
 	// hasLostWrites is set while data shows writes that a failed sync dropped.
 	hasLostWrites bool
-}
-
-// mutation is a write of data at offset, or a truncation to offset if data is
-// nil. It is immutable.
-type mutation struct {
-	offset int
-	data   []byte
-}
-
-func (m mutation) applyTo(content []byte) []byte {
-	end := m.offset + len(m.data)
-	if end > len(content) {
-		content = append(content, make([]byte, end-len(content))...)
-	}
-	if m.data == nil {
-		return content[:end]
-	}
-	copy(content[m.offset:], m.data)
-	return content
 }
 
 type memoryFile struct {
@@ -80,7 +61,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) 
 		if f.touchesUnreadable(int(offset), len(buffer)) {
 			return syscall.EIO
 		}
-		count = copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):])
+		count = f.inode.data.readAt(buffer, int(offset))
 		return nil
 	})
 	if err == nil && count < len(buffer) {
@@ -110,14 +91,14 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 			return syscall.EIO
 		}
 		count = len(data)
-		if growth := offset + int64(count-len(f.inode.data)); growth > 0 && f.memory.capacity != DefaultMemoryCapacity {
+		if growth := offset + int64(count-f.inode.data.size); growth > 0 && f.memory.capacity != DefaultMemoryCapacity {
 			count = max(0, count-int(max(0, growth-f.memory.countFreeBytes())))
 		}
 		if count < len(data) && f.mode&Direct != 0 {
 			count -= count % f.memory.blockSize // A file system allocates whole blocks.
 		}
 		if count > 0 {
-			f.mutate(mutation{offset: int(offset), data: slices.Clone(data[:count])})
+			f.mutate(newWrite(int(offset), data[:count]))
 		}
 		if count < len(data) {
 			return syscall.ENOSPC
@@ -128,7 +109,7 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 }
 
 func (f *memoryFile) mutate(change mutation) {
-	f.inode.data = change.applyTo(f.inode.data)
+	f.inode.data.applyMutation(change)
 	f.inode.unsynced = append(f.inode.unsynced, change)
 }
 
@@ -141,7 +122,7 @@ func (f *memoryFile) Sync() error {
 		}
 		for _, change := range f.inode.unsynced {
 			if injected == nil || change.data == nil {
-				f.inode.durableData = change.applyTo(f.inode.durableData)
+				f.inode.durableData.applyMutation(change)
 			}
 		}
 		f.inode.unsynced, f.inode.hasLostWrites = nil, f.inode.hasLostWrites || injected != nil
@@ -151,7 +132,7 @@ func (f *memoryFile) Sync() error {
 
 func (f *memoryFile) GetSize() (size int64, err error) {
 	err = f.run(OperationGetSize, func() error {
-		size = int64(len(f.inode.data))
+		size = int64(f.inode.data.size)
 		return nil
 	})
 	return size, err
@@ -170,7 +151,7 @@ func (f *memoryFile) Truncate(size int64) error {
 
 func (f *memoryFile) Allocate(size int64) error {
 	return f.run(OperationTruncate, func() error {
-		switch growth := size - int64(len(f.inode.data)); {
+		switch growth := size - int64(f.inode.data.size); {
 		case f.mode&ReadWrite == 0:
 			return syscall.EBADF
 		case growth > f.memory.countFreeBytes():
@@ -186,9 +167,9 @@ func (f *memoryFile) DropCache() error {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()
 	if node := f.inode; node.hasLostWrites && !f.isClosed() {
-		node.data, node.hasLostWrites = append(node.data[:0], node.durableData...), false
+		node.data, node.hasLostWrites = node.durableData.clone(), false
 		for _, change := range node.unsynced {
-			node.data = change.applyTo(node.data)
+			node.data.applyMutation(change)
 		}
 	}
 	return nil
