@@ -269,7 +269,7 @@ func (s *simulation) isHeldInArchive(durable ids.Position, last *batch) bool {
 		var covering *archive.Segment
 		for _, segment := range s.store.segments {
 			if segment.End == last.End() && segment.Checksum == last.Checksum {
-				covering = &segment
+				covering = new(segment)
 			}
 		}
 		if covering == nil {

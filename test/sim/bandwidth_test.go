@@ -234,9 +234,7 @@ func TestRelayTurnsOnAndOffByItself(t *testing.T) {
 			return !slices.ContainsFunc(hosts, func(h *host) bool { return h.getNode().getStatus().Lag.Staleness > 100*time.Millisecond })
 		})
 		c.n1.egress.bytesPerSecond, c.appendInterval = 0, time.Second
-		c.waitFor("the primary feeds every standby again", func() bool {
-			return !slices.ContainsFunc(hosts, func(h *host) bool { return c.findStandbyStatus(h).Relay != "" })
-		})
+		c.waitFor("the primary feeds every standby again", func() bool { return !c.isAnyRelayed(hosts) })
 	})
 }
 

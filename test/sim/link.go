@@ -67,7 +67,11 @@ func (e *linkEnd) startFrame(frame *replication.Frame) {
 func (n *nodeShell) encodeFrame(frame *replication.Frame) ([]byte, error) {
 	if prefix, log := n.encoder.Pin(frame, 500); log != nil {
 		defer log.Release()
-		return append(prefix, slices.Concat(log.Parts...)...), nil
+		encoded := append(n.sim.frameBuffer[:0], prefix...)
+		for _, part := range log.Parts {
+			encoded = append(encoded, part...)
+		}
+		return encoded, nil
 	}
 	start, err := n.encoder.Encode(frame, n.sim.frameBuffer)
 	encoded := start.Bytes

@@ -22,12 +22,29 @@ func enableRelay(p *parameters) {
 // waitForRelay waits until one of hosts feeds all the others, its targets.
 func (c *scenario) waitForRelay(hosts ...*host) (relay *host, targets []*host) {
 	c.waitFor("one standby feeds the others", func() bool {
+		relayNames := c.getRelayNames()
 		return slices.ContainsFunc(hosts, func(candidate *host) bool {
 			relay, targets = candidate, selectElements(hosts, func(h *host) bool { return h != candidate })
-			return !slices.ContainsFunc(targets, func(h *host) bool { return c.findStandbyStatus(h).Relay != relay.Name })
+			return !slices.ContainsFunc(targets, func(h *host) bool { return relayNames[h.Name] != relay.Name })
 		})
 	})
 	return relay, targets
+}
+
+// getRelayNames returns the name of each standby's relay, if it has one, from one status: building that dominates a poll.
+func (c *scenario) getRelayNames() map[string]string {
+	relayNames := map[string]string{}
+	for _, standby := range c.getPrimaryHost().getNode().getStatus().Primary.Standbys {
+		if standby.Relay != "" {
+			relayNames[standby.Name] = standby.Relay
+		}
+	}
+	return relayNames
+}
+
+func (c *scenario) isAnyRelayed(hosts []*host) bool {
+	relayNames := c.getRelayNames()
+	return slices.ContainsFunc(hosts, func(h *host) bool { return relayNames[h.Name] != "" })
 }
 
 func (c *scenario) requireFreshFor(duration, maxStaleness time.Duration, hosts ...*host) {
@@ -102,9 +119,7 @@ func TestRelayEngagesBehindLongQueues(t *testing.T) {
 		applyToEach(site, func(h *host) { h.bytesPerSecond = 10 << 10 })
 		c.waitFor("the queues are long", func() bool { return c.n4.getNode().getStatus().Lag.Staleness > 2*time.Second })
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "site_relay", Value: "true"})
-		c.waitFor("a standby is fed by a relay", func() bool {
-			return slices.ContainsFunc(site, func(h *host) bool { return c.findStandbyStatus(h).Relay != "" })
-		})
+		c.waitFor("a standby is fed by a relay", func() bool { return c.isAnyRelayed(site) })
 		applyToEach(site, func(h *host) { h.bytesPerSecond = 0 })
 	})
 }

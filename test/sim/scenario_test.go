@@ -191,9 +191,10 @@ func (c *scenario) waitForCandidate() (candidate *host) {
 
 // findStandbyStatus returns the current primary's view of a standby, or nil.
 func (c *scenario) findStandbyStatus(h *host) *wire.StandbyStatus {
-	for _, standby := range c.getPrimaryHost().getNode().getStatus().Primary.Standbys {
-		if standby.Name == h.Name {
-			return &standby
+	standbys := c.getPrimaryHost().getNode().getStatus().Primary.Standbys
+	for index := range standbys {
+		if standbys[index].Name == h.Name {
+			return &standbys[index]
 		}
 	}
 	return nil

@@ -57,7 +57,10 @@ func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The heap is small, and the default costs a quarter of the time.
 	// The few scenarios that store hundreds of megabytes would otherwise take over 2 GiB for each core.
 	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+1) << 30)
+	// The ballast is never touched. It counts as live, so a small heap is collected less often. See journal/simulator-cpu-time.md.
+	ballast := make([]byte, 64<<20)
 	m.Run()
+	runtime.KeepAlive(ballast)
 }
 
 func newFlagTracer() tracer {

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/archiver"
@@ -76,6 +77,7 @@ func (p *primary) describeArchiveCluster() *archiver.Cluster {
 	node, own := p.node, p.node.describeHolding()
 	cluster := &archiver.Cluster{Configuration: node.GetConfiguration(), Plan: p.planner.GetPlan(), Log: node.log, Saved: node.saved}
 	cluster.Members = []archiver.Member{{Member: node.member, Report: node.archive.GetReport(), Stored: own.Ranges.Union(ids.NewSuffix(own.Tail))}}
+	cluster.Members = slices.Grow(cluster.Members, len(p.standbys))
 	for _, s := range p.standbys {
 		member := archiver.Member{Member: s.member, Report: s.archiveReport, Lag: s.ack.Staleness, IsDetached: !s.attached}
 		if s.attached && s.isShippable() && s.ack.Received != s.ack.First {

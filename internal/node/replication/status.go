@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/readview"
@@ -75,6 +76,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 	} else if !status.SavedKnown {
 		status.Reason = fmt.Sprintf("the start of term %d is not saved yet", p.term)
 	}
+	status.Standbys = slices.Grow(status.Standbys, len(p.standbys))
 	for _, s := range p.standbys {
 		staleness := s.ack.Staleness
 		if staleness != wire.UnknownStaleness {

@@ -45,7 +45,8 @@ func (s RangeSet) Union(other RangeSet) RangeSet {
 	if len(other) == 0 {
 		return s
 	}
-	return NewRangeSet(slices.Concat(s, other)...)
+	var buffer [8]Range // Most sets are short, and their concatenation stays on the stack.
+	return NewRangeSet(append(append(buffer[:0], s...), other...)...)
 }
 
 // Subtract returns the positions of s that are not in other.
