@@ -67,8 +67,8 @@ func (e *linkEnd) startFrame(frame *replication.Frame) {
 func (n *nodeShell) encodeFrame(frame *replication.Frame) ([]byte, error) {
 	if prefix, log := n.encoder.Pin(frame, 500); log != nil {
 		defer log.Release()
-		encoded := append(n.sim.frameBuffer[:0], prefix...)
-		for _, part := range log.Parts {
+		encoded := n.sim.frameBuffer[:0]
+		for _, part := range append([][]byte{prefix}, log.Parts...) {
 			encoded = append(encoded, part...)
 		}
 		return encoded, nil
