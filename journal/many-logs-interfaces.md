@@ -48,6 +48,22 @@ The appended records are now a part of the reserve, like the ballast, and at mos
 | Released clients hear only of `default`, and its epoch rises with the cluster's. | `node.TestClientHearsOnlyOfTheDefaultLog`, `topology.TestChangeOfTheClusterRaisesBothEpochs` |
 | An earlier build refuses the directory before it has a second log. | `wal.TestEarlierBuildRefusesTheDirectoryBeforeASecondLogExists` |
 
+## Checked by an independent model tester
+
+These ran on real processes, with four nodes and three or four witnesses, starting from the directories of 14876c23. No saved record was lost or changed.
+
+| Case | Result |
+|---|---|
+| An upgrade after a revocation, a failover pause, a new `failure_timeout`, and changes of witnesses and members | The configuration and the history are identical, and the released commands work. |
+| SIGKILL while a removal, a swap, or the addition or removal of a witness is in the Raft logs but not applied | The new build commits it. |
+| SIGKILL once `metadata.tmp` exists, and once `metadata` does | The next start completes the migration. |
+| Full node volumes, with and without the ballast | Reads work. Without it, `node.json` stays until there is space. |
+| A restore and an adoption after a change of witnesses, made by either build | The revocation, `failure_timeout` and the set of witnesses survive. |
+| `metadata` with flipped bits, zeroed records, random bytes, a cut or torn end, no bytes, or deleted, on every node at once | The cluster becomes writable without an override. |
+| The released build on the new directories | It refuses them and changes no byte. A witness's file keeps its version until that witness joins the group. |
+
+Seven mutations were tried, and the tests caught six. None noticed a migration that dropped the group's private key, so `witness.TestFixtureOpens` now checks it.
+
 ## What remains
 
 **Creation, deletion, placement, moves** (`topology`, `placement`)

@@ -78,6 +78,9 @@ func checkFixture(t *testing.T, fixture []byte) {
 	if log.RecordedSaved != 42 || log.requests["fixture"].Epoch != 4 || len(core.GetHistory()[4].Change.Evidence.Votes) < 3 {
 		t.Errorf("unexpected recorded offset %d or history %+v", log.RecordedSaved, core.GetHistory())
 	}
+	if key := core.replica.GroupKey; current.WitnessKey != nil && (key == nil || !current.WitnessKey.Equal(key.Public())) {
+		t.Errorf("the group key of %d bytes is not the private key of the witness key %x", len(key), current.WitnessKey)
+	}
 }
 
 func TestDamageReadsAsAnOlderOrEmptyDisk(t *testing.T) {
