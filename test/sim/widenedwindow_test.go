@@ -43,7 +43,10 @@ func TestLossOfACutOffMemberIsRecordedAfterAWindowHasGrown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(p *parameters) { p.ownWindows = windows }, func(c *scenario) {
 				c.writeHistory(128 << 10)
+				c.stopLoad() // Under load, n6 may have flushed no segment that the others can release.
+				c.runFor(time.Second)
 				c.n6.killProcess()
+				c.isLoadEnabled = true
 				c.writeHistory(128 << 10)
 				c.setPolicy("history_until_trim", "true")
 				c.runFor(time.Second)
