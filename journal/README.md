@@ -225,6 +225,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [HELD omitted archived log in an outage of the store](bugs/bug-held-bytes-in-a-store-outage.md)
 - [Concurrent changes of defaults delayed all commits by a second](bugs/bug-held-commits-wait-for-backoff.md)
 - [A standby skipped the log that was held for it](bugs/bug-held-log-is-skipped.md)
+- [`check` called readable records lost](bugs/bug-hidden-records-stay-lost.md)
 - [A node that could not upload a lost object kept all later log](bugs/bug-hole-pins-node-without-access.md)
 - [A process listened on loopback without a message](bugs/bug-host-name-binds-loopback.md)
 - [A stall of the host failed tests on real processes](bugs/bug-host-stalls-fail-cluster-tests.md)
@@ -419,6 +420,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Trials for the commit set made standbys flap between their relay and the primary](bugs/bug-trial-cancels-relay.md)
 - [A trim deleted the last copy of an emptied member's window](bugs/bug-trim-after-unreported-disk-loss.md)
 - [One witness address failed every `Trim`](bugs/bug-trim-fails-on-one-rejecting-witness.md)
+- [A trim deleted the last intact copy of a member's window](bugs/bug-trim-trusts-unread-copy.md)
 - [A trim never passed a frozen witness](bugs/bug-trim-stays-on-frozen-witness.md)
 - [Regular trims blocked other changes](bugs/bug-trims-starve-other-changes.md)
 - [A node panicked when a truncation overtook the search for its intact end](bugs/bug-truncation-overtakes-intact-end.md)
