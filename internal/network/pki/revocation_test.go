@@ -1,9 +1,11 @@
 package pki
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -23,4 +25,15 @@ func TestStaleConfigurationWithdrawsNoLearnedRevocation(t *testing.T) {
 	require.ErrorContains(t, learned.CheckServer(Identity{Name: "east-1", Serial: "b", Supersedes: earlier}), "is revoked")
 	require.ErrorContains(t, learned.CheckServer(Identity{Name: "east-2", Serial: "a"}), "is revoked")
 	require.NoError(t, learned.CheckServer(Identity{Name: "east-1", Serial: "c", Supersedes: later}))
+}
+
+// Without a witness majority, 14876c23 copied the replaced certificate's time of issue into Supersedes.
+func TestRevocationByNameCoversAnOfflineRenewalFromAClockThatWasAhead(t *testing.T) {
+	now := time.Now()
+	identity := Identity{Name: "reports", Serial: "a1", Supersedes: now.Add(30 * time.Minute)}
+	var err error
+	if !identity.IsRevoked([]topology.Revocation{{Name: "reports", IssuedBefore: now}}) {
+		err = errors.New("the certificate is not revoked")
+	}
+	knownbug.ExpectFailure(t, "A revocation by name can miss a certificate that 14876c23 renewed offline", "is not revoked", err)
 }
