@@ -35,6 +35,8 @@ One run from a cold build cache, on 32 cores of which other work used about half
 System calls and page faults take 30%. The profile of two PostgreSQL tests is flat: the pollers have 10%, the Go runtime's `sysmon` 8%,
 page faults 7%, and PostgreSQL 15%. So is the simulator's, whose largest part is the status that scenarios poll, with 16%.
 
+[The simulator has since become cheaper](simulator-cpu-time.md); these figures precede that.
+
 So the lower bound on 32 cores is 770 s, with every core always busy, and the goal of 12 minutes needs less work, not a better schedule. Contention inflates these figures by an unknown part.
 With a `headroom` of 1.5 the estimate for an idle machine is 17 minutes: 340 s for the first stage, 620 s for the queue and 60 s for the exclusive jobs. No run on an idle machine has measured it yet.
 Each 0.1 of headroom costs 40 s. The noisy run took 23 minutes with a headroom of 2, although its 30 seeds were stopped after 1,190 CPU seconds.
@@ -51,7 +53,7 @@ Each 0.1 of headroom costs 40 s. The noisy run took 23 minutes with a headroom o
   reservation on cores that other work saturated, and saved under 50 of 300 records a second. They wait for a small lag or a status without warnings, so they are exclusive now, and passed in the second run.
   The other 880 jobs passed, at a load average of up to 230.
 - In the second run, `TestRemovalOfDeadStandbyFreesLogAlthoughThePrimaryDies` failed under the race detector, while a flush took 206 ms. After 90 s a node that reported 632 KiB of log
-  still occupied 15 MiB. Perhaps it deletes segments more slowly than the load writes them; that is not traced. The queue reserves cores, but all jobs share one disk.
+  still occupied 15 MiB. [One way to get there](bugs/bug-recycling-starves-deletion.md) is fixed, but is not proven to be the cause. The queue reserves cores, but all jobs share one disk.
 - Sleeps gain little. Almost all in the tests on real processes are windows in which something must not happen, and shortening one would weaken its test. A job that waits reserves a quarter of a core.
   The 10 s tests of `httpapi` and `transport` check the deadlines of real sockets. `TestStartedReadEndsIfTheArchiveHangs` hangs under `testing/synctest`, because a goroutine
   of the archive's reader waits in a `sync.Once`, which stops the fake clock.

@@ -23,7 +23,8 @@ func awaitDiskBytesBelow(t *testing.T, c *clustertest.Cluster, limit int64, name
 	clustertest.WaitUntil(t, func() error {
 		for _, name := range names {
 			if actual := c.MeasureDiskBytes(name); actual >= limit {
-				return fmt.Errorf("%s occupies %d bytes, expected less than %d", name, actual, limit)
+				paths, _ := filepath.Glob(filepath.Join(c.GetDataDirectory(name), "*", "*"))
+				return fmt.Errorf("%s occupies %d bytes in %d files, expected less than %d bytes", name, actual, len(paths), limit)
 			}
 		}
 		return nil

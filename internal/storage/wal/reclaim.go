@@ -28,6 +28,8 @@ func (l *Log) reclaimFiles(view *snapshot) (found bool, failure error) {
 		return false, err
 	}
 	l.requeueUndeletable()
+	// A writer that takes each spare at once would otherwise have every file recycled, and the released ones would never become fewer.
+	recycledCount := 0
 	for fileCount, byteCount := 0, int64(0); fileCount < maxDeletedFiles && byteCount < MaxDeletedBytes; fileCount++ {
 		if !l.selectDeletable() {
 			break
@@ -39,8 +41,9 @@ func (l *Log) reclaimFiles(view *snapshot) (found bool, failure error) {
 		if file.isReleased() {
 			path = l.getPath(file.segment)
 		}
-		if file.isRecyclable && len(space.spares) < space.getMaxSpareCount() && space.volumeFreeBytes >= l.reserveBytes &&
-			file.size <= 2*max(view.predictFileBytes(), l.blockSize) {
+		if file.isRecyclable && max(len(space.spares), recycledCount) < space.getMaxSpareCount() &&
+			space.volumeFreeBytes >= l.reserveBytes && file.size <= 2*max(view.predictFileBytes(), l.blockSize) {
+			recycledCount++
 			err = l.recycleFile(path)
 		} else {
 			deletedBytes, remainingBytes, err = l.deleteFileEnd(path)

@@ -149,3 +149,27 @@ func TestLargeFileIsDeletedInSteps(t *testing.T) {
 	}
 	require.Equal(t, "used bytes", log.memory.GetUsedBytes(), 4*blockSize) // The manifest and the doublewrite file.
 }
+
+// On a slow volume, the writer can take each spare before the next one is ready.
+func TestReleasedFilesAreDeletedWhileTheWriterTakesEachSpare(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 40, 1, 4000)
+	maintainUntilIdle(t, log.Log)
+	log.Release(noLimit)
+	usedBytes, isWriting := log.memory.GetUsedBytes(), false
+	log.memory.SetFault(func(operation vfs.Operation, _ string) error {
+		if !isWriting && operation == vfs.OperationRename {
+			isWriting = true
+			for range len(log.getSpace().spares) {
+				appendAndFlush(t, log.Log, log.addSegments(1, 1, 4000))
+			}
+			isWriting = false
+		}
+		return nil
+	})
+	_, err := log.Maintain()
+	require.NoError(t, err)
+	if actual := log.memory.GetUsedBytes(); actual > usedBytes/2 {
+		t.Fatalf("the log uses %d bytes after Maintain, expected at most half of %d", actual, usedBytes)
+	}
+}
