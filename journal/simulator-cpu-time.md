@@ -30,6 +30,9 @@ slices in advance, `RangeSet.Union` concatenates on the stack, and a pinned fram
 With all of them, the traces of 40 random seeds and of 93 tests, a third of all, took 109 s instead of 132 s. They have the same lines as before.
 Where subtests run in parallel, the lines were sorted first.
 
+The tests of `wal` spent over a third of their time in the collector. With `GOGC` 1000 and a limit of 1 GiB, their short mode takes 9.9 s instead of 13.0 s.
+All of them take 50 s, in 1 GB, instead of 130 s, which were measured with the profiler on and on a busier machine.
+
 ## Not done
 
 - A poll could be skipped if no event has run since the last. But conditions read the clock, so scripts would continue at other times, and seeds would not replay.
