@@ -395,7 +395,7 @@ func TestPostgresAcceptsTheRestoreOfAnIdleDatabaseAfterMoreSwitchesThanItKeeps(t
 	f := newFixture(t, nil)
 	primary, receiver := f.startPrimary(quietSetting)
 	primary.execute("INSERT INTO commits VALUES (1)")
-	primary.takeBackup("restored")
+	primary.awaitMarker(func() { primary.takeBackup("restored") }) // A late marker would serve the next checkpoint too.
 	for range 10 {
 		primary.execute("SELECT pg_switch_wal()")
 		primary.awaitMarker(func() { primary.execute("CHECKPOINT") })
