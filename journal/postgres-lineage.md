@@ -37,7 +37,7 @@ The bound of 16 MiB on the comparison remains only where the slot proves all ear
 Its WAL, its history file and its replay time then equal a genuine standby's. The difference is in data files, of which the log has no digest.
 Refusing each server that has recycled some of the log's WAL would refuse nearly every failover. `TestPostgresCannotTellACopyThatHasReplayedALaterCommit` shows the case.
 
-**A genuine server that has recycled the last commit and restarted** is in the state of a diverged copy, so any rule that admits the one admits the other. It is refused, and `wal_keep_size` prevents it. This is a known issue, not a limit: see below.
+**A genuine server that has recycled the last commit and restarted** is in the state of a diverged copy, so any rule that admits the one admits the other. It is refused, and `wal_keep_size` prevents it, which [`restore-wal` requires](bugs/bug-recovery-recycles-its-proof.md).
 
 **A backup whose database is lost before the marker arrives** has only a checkpoint. The previous backup replays that WAL and an earlier marker.
 

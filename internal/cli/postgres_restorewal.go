@@ -53,7 +53,8 @@ status 200, on which PostgreSQL aborts recovery instead of opening the database
 without the remaining commits. So does a recovery target that the backup inherited.
 Start the line with the example's trap: a process that cannot start, for lack of
 memory or PIDs, exits with 2, which PostgreSQL would take for the end of the WAL.
-A line without the trap gets status 200 at once.
+A line without the trap gets status 200 at once, as does a server that starts
+with a wal_keep_size below four segments.
 
 A standby gets status 1 when the log cannot be read, after 3s unless --timeout is
 given, and continues with pg_wal and its primary. Any promotion is canceled

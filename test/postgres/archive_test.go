@@ -52,7 +52,7 @@ func TestPostgresRestoresFromTheArchive(t *testing.T) {
 	f.grantAccess(f.getPath("archive"))
 	startOffline := func(name, flags string) *server {
 		f.copyDirectory("backup", name, "recovery.signal")
-		return f.startServer(name, "restore_command="+restore.RestoreCommandPrefix+
+		return f.startServer(name, keepWALSetting, "restore_command="+restore.RestoreCommandPrefix+
 			fmt.Sprintf("'%s' postgres restore-wal --archive '%s' %s %%f %%p", f.getPath("epochlog"), url, flags))
 	}
 	startOffline("aborted", "").expectFailure("--allow-stale")

@@ -78,7 +78,7 @@ func TestPostgresStandbyThatMissesAHistoryFileGetsNoAbandonedWAL(t *testing.T) {
 
 	// During an outage of the log, a standby's request ends with status 1.
 	f.copyDirectory("backup", "standby", "standby.signal")
-	standby := f.startServer("standby", "wal_retrieve_retry_interval=100ms",
+	standby := f.startServer("standby", keepWALSetting, "wal_retrieve_retry_interval=100ms",
 		"restore_command="+restore.RestoreCommandPrefix+"test %f = 00000002.history && mkdir has_failed 2>/dev/null && exit 1; "+f.formatRestoreCommand(""))
 	standby.awaitCondition("count(*) = 2 FROM commits")
 	rows, err := query[string](standby, "SELECT id::text FROM commits ORDER BY id")
@@ -112,7 +112,7 @@ func TestPostgresRecoveryOpensAtATargetThatWasRemovedFromItsFile(t *testing.T) {
 	for _, name := range []string{"recovery", "standby"} {
 		f.copyDirectory("backup", name, name+".signal")
 		f.writeFile(name+"/postgresql.auto.conf", "recovery_target_name = 'target'\n")
-		restored := f.startServer(name, "restore_command="+f.formatRestoreCommand(""))
+		restored := f.startServer(name, keepWALSetting, "restore_command="+f.formatRestoreCommand(""))
 		restored.awaitCondition("pg_get_wal_replay_pause_state() = 'paused'")
 		restored.execute("ALTER SYSTEM RESET recovery_target_name", "SELECT pg_wal_replay_resume()")
 		restored.awaitWritable().expectOnlyCommits("1")

@@ -148,7 +148,7 @@ func TestPostgresFenceRefusesAPatroniThatClearsTheSetting(t *testing.T) {
 	primary, _ := f.startPrimary()
 	f.startStandby(primary, "standby", "").stop(syscall.SIGINT)
 	f.writeFile("standby/postgresql.conf", synchronousSetting+"\n")
-	standby := f.startServer("standby", "restore_command="+f.formatRestoreCommand(""), "wal_retrieve_retry_interval=100ms")
+	standby := f.startServer("standby", keepWALSetting, "restore_command="+f.formatRestoreCommand(""), "wal_retrieve_retry_interval=100ms")
 	standby.awaitCondition("pg_is_in_recovery()")
 	contextPath := f.issueBundle("writer", "fence")
 	expectFenceStatus := func(version string, expected int) {

@@ -272,7 +272,7 @@ func (r *oracleRun) checkRestores() {
 func (r *oracleRun) startCheck(current *restoreCase, restoreCommand string) *oracleServer {
 	name := r.newName("check")
 	r.copyDirectory(current.backup.name, name, "recovery.signal")
-	return &oracleServer{server: r.startServer(name, append(r.listTargetSettings(current.target), "restore_command="+restoreCommand)...), name: name}
+	return &oracleServer{server: r.startServer(name, append(r.listTargetSettings(current.target), keepWALSetting, "restore_command="+restoreCommand)...), name: name}
 }
 
 // getCommittedOutcome returns what a restore must give, according to the rows that were committed.

@@ -62,7 +62,7 @@ func TestPostgresReadAheadEndsWithTheRecoveryAndHidesNoFailure(t *testing.T) {
 	startGatedRecovery := func(name, flags string) (*server, func()) {
 		f.copyDirectory("backup", name, "recovery.signal")
 		gate := "case %f in *.history) ;; *) echo >> calls; until [ $(wc -l < calls) -le 3 -o -e open ]; do sleep 0.05; done; esac; "
-		recovering := f.startServer(name, "restore_command="+restore.RestoreCommandPrefix+gate+f.formatRestoreCommand(flags))
+		recovering := f.startServer(name, keepWALSetting, "restore_command="+restore.RestoreCommandPrefix+gate+f.formatRestoreCommand(flags))
 		require.WaitUntil(t, clustertest.Timeout, "the fourth request", func() bool {
 			calls, _ := os.ReadFile(f.getPath(name, "calls"))
 			return len(calls) == 4

@@ -277,8 +277,8 @@ func TestPostgresSpareWithAnotherAddressTakesOver(t *testing.T) {
 	primary.execute("INSERT INTO commits VALUES (1)")
 }
 
-// recoverWithoutWALKeepSize returns a server whose checkpoint at the end of its recovery has removed the segment of the last commit.
-func (f *fixture) recoverWithoutWALKeepSize() *server {
+// prepareRecoveryAfterASwitch crashes a database whose last commit precedes its last segment, and leaves its backup in "restored".
+func (f *fixture) prepareRecoveryAfterASwitch() {
 	primary, receiver := f.startPrimary(quietSetting, "checkpoint_timeout=1d")
 	primary.takeBackup("restored")
 	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_switch_wal()")
@@ -286,7 +286,13 @@ func (f *fixture) recoverWithoutWALKeepSize() *server {
 	primary.stop(syscall.SIGQUIT)
 	receiver.stop(syscall.SIGTERM)
 	f.writeFile("restored/recovery.signal", "")
-	restored := f.startServer("restored", synchronousSetting, "restore_command="+f.formatRestoreCommand("")).awaitWritable()
+}
+
+// recoverWithoutWALKeepSize returns a server whose checkpoint at the end of its recovery has removed the segment of the last commit.
+// It does not use restore-wal, which would refuse it.
+func (f *fixture) recoverWithoutWALKeepSize() *server {
+	f.prepareRecoveryAfterASwitch()
+	restored := f.startServer("restored", synchronousSetting, "restore_command=cp ../primary/pg_wal/%f %p").awaitWritable()
 	restored.expectRows("{1}")
 	return restored
 }
@@ -301,7 +307,27 @@ func TestPostgresAcceptsACompleteRecoveryWithoutWALKeepSize(t *testing.T) {
 	restored.execute("INSERT INTO commits VALUES (2)")
 }
 
-// After a restart, that server has no more evidence than a diverged copy, since restore-wal has not made it keep any.
+func TestPostgresRecoveryWithoutWALKeepSizeFailsAtItsFirstUse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.prepareRecoveryAfterASwitch()
+	f.copyDirectory("restored", "standby", "standby.signal")
+	command := "restore_command=" + f.formatRestoreCommand("")
+	const expectedCause = "wal_keep_size is below 4MB"
+	f.startServer("standby", command).expectFailure(expectedCause)
+	f.startServer("restored", command).expectFailure(expectedCause)
+	f.startServer("restored", command, "wal_keep_size=3MB").expectFailure(expectedCause)
+
+	// With the smallest value that passes, the same directory recovers, and attaches even after a restart.
+	f.startServer("restored", command, "wal_keep_size=4MB").awaitWritable().stop(syscall.SIGINT)
+	restored := f.startServer("restored", "wal_keep_size=4MB").awaitWritable()
+	if receiver, cause := f.offerServer(restored); receiver == nil {
+		t.Fatalf("the log refused the recovered server: %s", cause)
+	}
+	restored.expectRows("{1}")
+}
+
+// After a restart, that server has no more evidence than a diverged copy.
 func TestPostgresAcceptsARestartedRecoveryWithoutWALKeepSize(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
@@ -310,7 +336,7 @@ func TestPostgresAcceptsARestartedRecoveryWithoutWALKeepSize(t *testing.T) {
 	if receiver, cause := f.offerServer(f.startServer("restored", synchronousSetting).awaitWritable()); receiver == nil {
 		err = errors.New(cause)
 	}
-	knownbug.ExpectFailure(t, "A recovery without `wal_keep_size` can be refused", "cannot prove", err)
+	knownbug.ExpectFailure(t, "A server that replays without `restore-wal` is not checked for `wal_keep_size`", "cannot prove", err)
 }
 
 // The copy's last commit has the position and the length of the log's, but another time.

@@ -194,7 +194,26 @@ func TestPostgresRecoveryWithoutTheTrapFailsAtItsFirstUse(t *testing.T) {
 			f.startServer(signalFile, "restore_command="+line).expectFailure("restore_command lacks the trap")
 		}
 	}
-	f.startServer("recovery.signal", "restore_command="+restore.RestoreCommandPrefix+"sh ../trapped %f %p").awaitWritable().expectOnlyCommits("1")
+	f.startServer("recovery.signal", keepWALSetting, "restore_command="+restore.RestoreCommandPrefix+"sh ../trapped %f %p").awaitWritable().expectOnlyCommits("1")
+}
+
+// The test stands for a daemon that runs restore-wal for the server. As in another PID namespace, the server is no ancestor of it.
+func TestPostgresRestoreWALChecksTheTrapOfAServerThatIsNotItsAncestor(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("standby", "--wal-method=stream")
+	f.writeFile("standby/standby.signal", "")
+	for prefix, expectedStatus := range map[string]int{"": 200, restore.RestoreCommandPrefix: 1} {
+		standby := f.startServer("standby", keepWALSetting, "restore_command="+prefix+"false")
+		standby.awaitCondition("pg_is_in_recovery()")
+		result := clustertest.RunBinary(t, f.getPath("standby"), "", "--context", f.cluster.GetContextPath(),
+			"postgres", "restore-wal", "00000002.history", "output")
+		if result.Status != expectedStatus || strings.Contains(result.Stderr, "lacks the trap") != (prefix == "") {
+			t.Fatalf("with the prefix %q restore-wal gave %v, expected status %d", prefix, result, expectedStatus)
+		}
+		standby.stop(syscall.SIGINT)
+	}
 }
 
 // The line stands for a wrapper that fails with the status that means the end of the WAL.
@@ -207,7 +226,7 @@ func TestPostgresRecoveryDoesNotEndAtAFalseEndOfTheWAL(t *testing.T) {
 	f.writeFile("restored/recovery.signal", "")
 	command := strings.TrimPrefix(f.formatRestoreCommand(""), restore.RestoreCommandPrefix)
 	failingSetting := "restore_command=" + restore.RestoreCommandPrefix + "case %f in *.history) " + command + ";; *) exit 1;; esac"
-	f.startServer("restored", failingSetting).expectFailure("but the log reaches")
-	f.startServer("restored", failingSetting, "recovery_target_timeline=latest").expectFailure("but the log reaches")
-	f.startServer("restored", "restore_command="+f.formatRestoreCommand("")).awaitWritable().expectOnlyCommits("1")
+	f.startServer("restored", keepWALSetting, failingSetting).expectFailure("but the log reaches")
+	f.startServer("restored", keepWALSetting, failingSetting, "recovery_target_timeline=latest").expectFailure("but the log reaches")
+	f.startServer("restored", keepWALSetting, "restore_command="+f.formatRestoreCommand("")).awaitWritable().expectOnlyCommits("1")
 }

@@ -112,8 +112,8 @@ func TestPostgresRefusesASecondServerWithTheSameTimeline(t *testing.T) {
 	receiver.stop(syscall.SIGTERM)
 	first := f.startRecovery("backup", "first", "", synchronousSetting, quietSetting).awaitWritable()
 	f.copyDirectory("backup", "second", "recovery.signal")
+	f.writeFile("second/postgresql.auto.conf", keepWALSetting+"\n") // On the command line, it could not be changed.
 	second := f.startServer("second", "restore_command="+f.formatRestoreCommand(""), quietSetting).awaitWritable()
-	second.changeSetting("wal_keep_size", "64MB") // On the command line, it could not be changed.
 	first.takeBackup("unused")
 	second.takeBackup("replica", "--wal-method=stream", "--write-recovery-conf")
 	replica := f.startServer("replica", synchronousSetting, keepWALSetting)

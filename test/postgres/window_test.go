@@ -46,7 +46,7 @@ func TestPostgresRestoreFindsWALInALongerWindow(t *testing.T) {
 	for index, flags := range []string{"--site west", "--site main", "--node west-2", ""} {
 		name := fmt.Sprint("restored-", index)
 		f.copyDirectory("backup", name, "recovery.signal")
-		expectCommits(f.startServer(name, "restore_command="+windowed.formatRestoreCommand(flags)).awaitWritable(), 1)
+		expectCommits(f.startServer(name, keepWALSetting, "restore_command="+windowed.formatRestoreCommand(flags)).awaitWritable(), 1)
 	}
 	options := client.ReadOptions{Node: "main-2", IncludeArchive: true, Count: 1}
 	oldest, err := readFirstRecord(t, writer, options)
@@ -59,9 +59,9 @@ func TestPostgresRestoreFindsWALInALongerWindow(t *testing.T) {
 		t.Fatalf("a read with IncludeArchive gave the error %v without west-1, expected ErrUnavailable", err)
 	}
 	f.copyDirectory("later-backup", "later", "recovery.signal")
-	expectCommits(f.startServer("later", "restore_command="+windowed.formatRestoreCommand("--site main")).awaitWritable(), 1)
+	expectCommits(f.startServer("later", keepWALSetting, "restore_command="+windowed.formatRestoreCommand("--site main")).awaitWritable(), 1)
 	f.copyDirectory("backup", "no-holder", "recovery.signal")
-	restored := f.startServer("no-holder", "restore_command="+windowed.formatRestoreCommand("--node west-2 --timeout 2s"))
+	restored := f.startServer("no-holder", keepWALSetting, "restore_command="+windowed.formatRestoreCommand("--node west-2 --timeout 2s"))
 	restored.expectFailure("exit code 200")
 	restored.expectFailure("a history window may still cover")
 }

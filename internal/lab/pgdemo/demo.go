@@ -251,7 +251,8 @@ func (d *demo) loseHost(ctx context.Context) error {
 
 func (d *demo) restoreBackup(ctx context.Context) (err error) {
 	d.Log("Restoring the other backup from the standby in west.")
-	if err := d.startServer(ctx, d.restored, "restore_command="+restore.RestoreCommandPrefix+"../epochlog postgres restore-wal --context ../replica-bundle/context.toml --site west %f %p"); err != nil {
+	if err := d.startServer(ctx, d.restored, "wal_keep_size=1GB",
+		"restore_command="+restore.RestoreCommandPrefix+"../epochlog postgres restore-wal --context ../replica-bundle/context.toml --site west %f %p"); err != nil {
 		return err
 	}
 	if err := d.restored.awaitCondition(ctx, "NOT pg_is_in_recovery()"); err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/postgres/datadir"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
 const (
@@ -61,6 +62,8 @@ type postmaster struct {
 	// settings holds NAME=VALUE pairs.
 	settings []string
 	report   func(format string, arguments ...any)
+	// segmentBytes is the size of the database's WAL segments.
+	segmentBytes walformat.LSN
 }
 
 // writeConfiguration returns the settings that make the server use the files that it writes in temporaryDirectory.
@@ -73,7 +76,7 @@ func (p *postmaster) writeConfiguration(ctx context.Context, temporaryDirectory 
 		return nil, fmt.Errorf("pg_controldata: %w", err)
 	}
 	var content strings.Builder
-	fmt.Fprintln(&content, keptWALSetting)
+	fmt.Fprintln(&content, formatKeptWALSetting(p.segmentBytes))
 	for _, match := range controlSettingPattern.FindAllStringSubmatch(string(control), -1) {
 		fmt.Fprintf(&content, "%s = %s\n", controlSettingNames.Replace(match[1]), match[2])
 	}

@@ -269,7 +269,8 @@ func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Clien
 		words = append(words, strings.ReplaceAll(datadir.ShellQuote(argument), "%", "%%"))
 	}
 	targets := o.listTargetSettings()
-	server := postmaster{binaryDirectory, o.DataDirectory, slices.Concat(o.Settings, targets, []string{"restore_command=" + RestoreCommandPrefix + strings.Join(words, " ") + " %f %p"}), o.Report}
+	settings := slices.Concat(o.Settings, targets, []string{"restore_command=" + RestoreCommandPrefix + strings.Join(words, " ") + " %f %p"})
+	server := postmaster{binaryDirectory, o.DataDirectory, settings, o.Report, a.SegmentBytes}
 	o.Report("Replaying the log, which ends at %s.", a.Last.GetEnd())
 	lastCommitTime, err := server.runRecovery(ctx)
 	if err != nil && datadir.IsRecovering(o.DataDirectory) {

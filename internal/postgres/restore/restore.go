@@ -60,7 +60,7 @@ func Restore(ctx context.Context, logClient *client.Client, options Options, nam
 			if err = checkPromotion(ctx, logClient, options, parsed.Timeline, newSegment); err == nil {
 				err = checkRecoveryEnd(ctx, logClient, options, parsed.Timeline, newSegment)
 			}
-			for _, name := range []string{standbyMarkerName, failureRecordName, requiredEndName, recoveryEndName} {
+			for _, name := range []string{standbyMarkerName, failureRecordName, requiredEndName, recoveryEndName, keptWALCheckName} {
 				_ = os.Remove(filepath.Join(options.DataDirectory, datadir.WALDirectory, name)) // No later start would use it.
 			}
 		}
@@ -82,6 +82,9 @@ func restoreFile(ctx context.Context, logClient *client.Client, options Options,
 		if err := checkInheritedTarget(ctx, directory, openArchive); err != nil {
 			return err
 		}
+	}
+	if err := checkKeptWAL(directory, openArchive); err != nil {
+		return err
 	}
 	if err := recordRequiredEnd(directory, openArchive); err != nil {
 		return err
