@@ -47,7 +47,8 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 	if genesis.Archive.Released, err = findUnclaimedLog(ctx, snapshot, genesis.Archive.StartOffset); err != nil {
 		return nil, err
 	}
-	genesis.ReusedOffset = new(snapshot.Last.End.Offset)
+	// The archive does not say whether an override had replaced its last record, so an offset cannot stand for that record either.
+	genesis.ReusedOffset = new(max(snapshot.Last.End.Offset, 1) - 1)
 	if err := inheritWindowStarts(ctx, genesis, snapshot); err != nil {
 		return nil, err
 	}

@@ -72,6 +72,17 @@ func TestRestoredClusterInheritsTheCursorsFromBeforeAChangeOfArchive(t *testing.
 	}
 }
 
+// An override in the lost cluster may have replaced that record.
+func TestRestoredClusterCountsTheLastArchivedOffsetAsReused(t *testing.T) {
+	store := new(archive.MemoryStore)
+	_, err := archive.Create(t.Context(), store, archive.Identity{ID: "id", Cluster: "lost"})
+	require.NoError(t, err)
+	snapshot := archiveHourlyLog(t, store, &topology.Configuration{Cluster: "lost", Archive: topology.Archive{ID: "id"}, ReusedOffset: new(ids.Offset(4))})
+	restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil, "s3://bucket", snapshot)
+	require.NoError(t, err)
+	require.Equal(t, "MayHaveReused of the last offset", restored.Genesis.MayHaveReused(snapshot.Last.End.Offset-1), true)
+}
+
 func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
 	snapshot := archiveHourlyLog(t, new(archive.MemoryStore), &topology.Configuration{Cluster: "lost"})
 	description := loadSample(t)
