@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/testenv"
 )
@@ -80,4 +82,40 @@ func TestConditionsAndTheExampleFollowerDetectReusedOffsets(t *testing.T) {
 	expectEqual(t, "whether check still names trust-offsets", strings.Contains(c.Run("", "check").Stdout, "trust-offsets"), false)
 	c.MustRun("trusted\n", "append", "--expected-offset", "6")
 	expectEqual(t, "the log", c.MustRun("", "read"), "shared\nnew-1\nnew-2\nhttp\na\nb\ntrusted\n")
+}
+
+// The receiver and the fence read the end of the log, and then append at that offset without a term.
+func TestFirstAppendOfAPostgresWriterDetectsAReplacedEnd(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 3, 0), newSite("west", 0, 1))))
+	appendWithNewClient := func(offset client.Offset, record string) error {
+		options, err := client.LoadOptions(c.GetContextPath())
+		c.Must(err)
+		options.LogKind = client.LogKindPostgres
+		writer, err := client.New(options)
+		c.Must(err)
+		defer writer.Close()
+		_, err = writer.AppendAt(c.NewContext(), offset, []byte(record))
+		return err
+	}
+	c.Must(appendWithNewClient(0, "shared"))
+	for _, name := range []string{"east-1", "east-2", "east-3"} {
+		awaitSavedOffset(c, name, 1)
+	}
+	c.Must(c.AddPartition(linkemulator.Partition{From: []string{"main"}, To: []string{"east"}}))
+	c.Must(appendWithNewClient(1, "lost"))
+	c.Must(c.Kill("main"))
+	clustertest.WaitUntil(t, func() error {
+		if result := c.Run("", "failover", "--allow-data-loss", "--yes", "--wait"); result.Status != 0 {
+			return fmt.Errorf("the override gave %v", result)
+		}
+		return nil
+	})
+	c.Must(appendWithNewClient(1, "new"))
+
+	var failure error
+	if err := appendWithNewClient(2, "follows the lost record"); !errors.Is(err, client.ErrDiverged) {
+		failure = fmt.Errorf("the append returned %w, expected ErrDiverged", cmp.Or(err, errors.New("no error")))
+	}
+	knownbug.ExpectFailure(t, "A receiver or fence that pauses across an override can append after a replaced record", "returned no error", failure)
 }
