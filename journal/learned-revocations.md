@@ -8,8 +8,16 @@ Now a certificate passes only if it states that it supersedes the revocation. Fo
 **Cost.** A revocation from before the upgrade now also covers a later certificate without the parameter. A flag on new revocations would have avoided that upgrade step, but context files
 copy revocations, and released clients refuse an unknown key. It would also have left the old revocations with the bug.
 
-**Left.** 14876c23, when it renewed an older certificate without a witness majority, copied that one's time of issue into `supersedes`. If that time is still in the future and `cert list` does not show
-the certificate, only its serial number revokes it until then.
+**Generations.** 14876c23, when it renewed an older certificate without a witness majority, copied that one's time of issue into `supersedes`. If that time was still in the future, the certificate
+escaped later revocations. Each revocation of a name now has a `Generation`, one more than the last, and a certificate passes only if it also states at least that number. Revocations and certificates
+of 14876c23 have 0, so their verdicts stay as they were, and the next revocation covers all those certificates. The times are still compared, for released clients and for revocations of generation 0.
+
+| Rejected | Why |
+|---|---|
+| `supersedes` must equal the revocation's time | A peer with an older revocation of the name would refuse the current certificate. So would everyone for a valid offline renewal of 14876c23. |
+| A flag on new certificates | An offline renewal would inherit the future time and add the flag. |
+| Revocation times in the far future | It needs no field, but the times are shown, and become times of issue. |
+| A key `generation` in the context | Released programs refuse an unknown key. Without the number, an offline renewal would be refused, so it is stored as a `serial` that no certificate has. |
 
 ## Clients and empty processes
 

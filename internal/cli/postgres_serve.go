@@ -94,5 +94,7 @@ func loadServeCredentials(command *cobra.Command, host string, logger *slog.Logg
 		}
 		hosts = []string{hostname, "localhost", "127.0.0.1", "::1"}
 	}
-	return issuer.IssueCredentials(pki.Request{Role: pki.RoleReader, Name: own.Name, Hosts: hosts, Supersedes: own.Supersedes})
+	return issuer.IssueCredentials(pki.Request{
+		Role: pki.RoleReader, Name: own.Name, Hosts: hosts, Supersedes: own.Supersedes, Generation: own.Generation,
+	})
 }

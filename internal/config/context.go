@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -20,6 +23,9 @@ const (
 	ContextVariable = "EPOCHLOG_CONTEXT"
 	// DefaultContextPath is the context of a development cluster in the working directory.
 	DefaultContextPath = ".epochlog/context.toml"
+	// generationPrefix starts the key "serial" of a revocation by name, which holds its Generation: programs
+	// that were built with 14876c23 read the same file and refuse an unknown key, but ignore a serial that no certificate has.
+	generationPrefix = "generation-"
 )
 
 // Context tells a client where a cluster is and which certificate to present.
@@ -56,6 +62,9 @@ func LoadContext(path string) (*Context, error) {
 	if err := file.validate(); err != nil {
 		return nil, addPath(path, err)
 	}
+	if err := decodeGenerations(file.Revocations); err != nil {
+		return nil, addPath(path, err)
+	}
 	return &file.Context, resolvePaths(path, file.getPaths()...)
 }
 
@@ -66,7 +75,34 @@ func (c *Context) Encode(path string) ([]byte, error) {
 		return nil, err
 	}
 	relativizePaths(path, file.getPaths()...)
+	file.Revocations = encodeGenerations(file.Revocations)
 	return toml.Marshal(file)
+}
+
+// encodeGenerations returns a copy.
+func encodeGenerations(revocations []topology.Revocation) []topology.Revocation {
+	revocations = slices.Clone(revocations)
+	for index, revocation := range revocations {
+		if revocation.Serial == "" && revocation.Generation > 0 {
+			revocations[index].Serial = generationPrefix + strconv.FormatUint(revocation.Generation, 10)
+		}
+	}
+	return revocations
+}
+
+func decodeGenerations(revocations []topology.Revocation) error {
+	for index, revocation := range revocations {
+		text, isGeneration := strings.CutPrefix(revocation.Serial, generationPrefix)
+		if !isGeneration {
+			continue
+		}
+		generation, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return fmt.Errorf("the revocation of %q has serial %.80q, expected %sNUMBER", revocation.Name, revocation.Serial, generationPrefix)
+		}
+		revocations[index].Serial, revocations[index].Generation = "", generation
+	}
+	return nil
 }
 
 func (c *Context) getPaths() []*string {

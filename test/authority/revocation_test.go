@@ -132,3 +132,33 @@ func TestRenewalInheritsNoBoundThatTheClusterDoesNotConfirm(t *testing.T) {
 		t.Fatalf("the revoked certificate got %v, expected a refusal", result)
 	}
 }
+
+// Without a witness majority, 14876c23 copied a time of issue, which may be in the future, into the parameter "supersedes".
+func TestRevocationByNameCoversACertificateThatSupersedesAFutureTime(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, nil)
+	openOfflineIssuer := func() *provision.Issuer {
+		clientContext, err := config.LoadContext(c.GetContextPath())
+		require.NoError(t, err)
+		issuer, err := provision.OpenIssuer(clientContext)
+		require.NoError(t, err)
+		return issuer
+	}
+	issuer := openOfflineIssuer()
+	issuer.Revocations = []topology.Revocation{{Name: "reports", IssuedBefore: time.Now().Add(30 * time.Minute)}}
+	bundle, err := issuer.AddClient(pki.RoleReader, "reports", issuer.GetBundleDirectory("reports"))
+	require.NoError(t, err)
+	// Each offline renewal inherits that time, and takes the generation from the context.
+	for range 2 {
+		_, err = c.GetAdmin().Submit(c.NewContext(), topology.Change{Kind: topology.KindRevoke, Revocation: topology.Revocation{Name: "reports"}})
+		require.NoError(t, err)
+		awaitEpoch(t, c)
+		if result := c.Run("", "--context", bundle.Path, "history"); !strings.Contains(result.Stderr, "is revoked") {
+			t.Fatalf("the revoked certificate got %v, expected a refusal", result)
+		}
+		c.MustRun("", "context", "refresh")
+		_, err = openOfflineIssuer().Renew(bundle.Directory, nil)
+		require.NoError(t, err)
+		c.MustRun("", "--context", bundle.Path, "history")
+	}
+}

@@ -59,6 +59,8 @@ type Request struct {
 	IssuedAt time.Time
 	// Supersedes is the IssuedBefore of the latest revocation of Name, if any. Every later one covers the certificate.
 	Supersedes time.Time
+	// Generation is that of the same revocation.
+	Generation uint64
 }
 
 // NewAuthority creates a self-signed authority for cluster.
@@ -107,12 +109,10 @@ func (a *Authority) Issue(request Request) (Bundle, error) {
 		return Bundle{}, err
 	}
 	now := time.Now()
-	supersedes := request.encodeSupersedes()
-	template.URIs[0].RawQuery = url.Values{
-		// Earlier releases compare only this parameter with a revocation.
-		issuedParameter:     {strconv.FormatInt(max(cmp.Or(request.IssuedAt, now).UnixMicro(), supersedes), 10)},
-		supersedesParameter: {strconv.FormatInt(supersedes, 10)},
-	}.Encode()
+	query := request.buildQuery()
+	// Earlier releases compare only this parameter with a revocation.
+	query.Set(issuedParameter, strconv.FormatInt(max(cmp.Or(request.IssuedAt, now).UnixMicro(), request.encodeSupersedes()), 10))
+	template.URIs[0].RawQuery = query.Encode()
 	template.NotBefore = now.Add(-maxClockSkew)
 	template.NotAfter = now.Add(min(cmp.Or(request.Validity, DefaultValidity), a.certificate.NotAfter.Sub(now)))
 	bundle, err := signCertificate(template, key, a.certificate, a.key)
@@ -127,7 +127,7 @@ func CreateSigningRequest(cluster ids.ClusterID, request Request) (requestPEM, k
 		return nil, nil, err
 	}
 	if !request.Supersedes.IsZero() { // Otherwise the name stays plain, for authorities that admit no query.
-		template.URIs[0].RawQuery = url.Values{supersedesParameter: {strconv.FormatInt(request.encodeSupersedes(), 10)}}.Encode()
+		template.URIs[0].RawQuery = request.buildQuery().Encode()
 	}
 	encoded, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{
 		Subject: template.Subject, URIs: template.URIs, DNSNames: template.DNSNames, IPAddresses: template.IPAddresses,
@@ -137,6 +137,15 @@ func CreateSigningRequest(cluster ids.ClusterID, request Request) (requestPEM, k
 	}
 	keyPEM, err = encodeKey(key)
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE REQUEST", Bytes: encoded}), keyPEM, err
+}
+
+// buildQuery returns the URI parameters that name the superseded revocation.
+func (r *Request) buildQuery() url.Values {
+	query := url.Values{supersedesParameter: {strconv.FormatInt(r.encodeSupersedes(), 10)}}
+	if r.Generation > 0 {
+		query.Set(generationParameter, strconv.FormatUint(r.Generation, 10))
+	}
+	return query
 }
 
 // encodeSupersedes returns Supersedes in Unix microseconds, rounded up.

@@ -28,6 +28,8 @@ const (
 	issuedParameter = "issued"
 	// supersedesParameter holds Identity.Supersedes in Unix microseconds.
 	supersedesParameter = "supersedes"
+	// generationParameter holds Identity.Generation, unless that is 0.
+	generationParameter = "generation"
 )
 
 // Role says what the holder of a certificate may do.
@@ -79,6 +81,8 @@ type Identity struct {
 	// Supersedes is the IssuedBefore of the latest revocation of Name that the issuer knew of, or the
 	// Unix epoch. It is zero if the certificate does not state it. Every later revocation of Name covers the certificate.
 	Supersedes time.Time `json:"-"`
+	// Generation is that of the same revocation, or 0. Unlike Supersedes, no release has derived it from a clock.
+	Generation uint64 `json:"-"`
 }
 
 // IdentifyPeer returns the identity of the peer of a connection that used NewServerTLS or
@@ -116,5 +120,13 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if microseconds, err := strconv.ParseInt(uri.Query().Get(supersedesParameter), 10, 64); err == nil {
 		identity.Supersedes = time.UnixMicro(microseconds).UTC()
 	}
+	if generation, err := strconv.ParseUint(uri.Query().Get(generationParameter), 10, 64); err == nil {
+		identity.Generation = generation
+	}
 	return identity, nil
+}
+
+// IsOlderThan reports whether the issuer did not know of revocation, which is one of Name.
+func (i *Identity) IsOlderThan(revocation topology.Revocation) bool {
+	return i.Generation < revocation.Generation || i.Supersedes.Before(revocation.IssuedBefore)
 }

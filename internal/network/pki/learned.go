@@ -24,8 +24,14 @@ func (l *LearnedRevocations) Merge(revocations []topology.Revocation) (hasGrown 
 		})
 		if index < 0 {
 			l.revocations, hasGrown = append(l.revocations, added), true
-		} else if added.IssuedBefore.After(l.revocations[index].IssuedBefore) {
-			l.revocations[index], hasGrown = added, true
+			continue
+		}
+		known := &l.revocations[index]
+		if added.IssuedBefore.After(known.IssuedBefore) {
+			known.IssuedBefore, hasGrown = added.IssuedBefore, true
+		}
+		if added.Generation > known.Generation {
+			known.Generation, hasGrown = added.Generation, true
 		}
 	}
 	return hasGrown

@@ -88,7 +88,7 @@ func (i *Identity) IsRevoked(revocations []topology.Revocation) bool {
 
 func checkRevocations(revocations []topology.Revocation, peer *Identity) error {
 	for _, revocation := range revocations {
-		if revocation.Serial == peer.Serial || revocation.Name == peer.Name && peer.Supersedes.Before(revocation.IssuedBefore) {
+		if revocation.Serial == peer.Serial || revocation.Name == peer.Name && peer.IsOlderThan(revocation) {
 			return wire.NewError(wire.CodeForbidden, "the certificate of %s %s (serial %s) is revoked", peer.Role, peer.Name, peer.Serial)
 		}
 	}

@@ -1,11 +1,9 @@
 package pki
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -31,9 +29,14 @@ func TestStaleConfigurationWithdrawsNoLearnedRevocation(t *testing.T) {
 func TestRevocationByNameCoversAnOfflineRenewalFromAClockThatWasAhead(t *testing.T) {
 	now := time.Now()
 	identity := Identity{Name: "reports", Serial: "a1", Supersedes: now.Add(30 * time.Minute)}
-	var err error
-	if !identity.IsRevoked([]topology.Revocation{{Name: "reports", IssuedBefore: now}}) {
-		err = errors.New("the certificate is not revoked")
-	}
-	knownbug.ExpectFailure(t, "A revocation by name can miss a certificate that 14876c23 renewed offline", "is not revoked", err)
+	revocations := []topology.Revocation{{Name: "reports", IssuedBefore: now}}
+	require.Equal(t, "IsRevoked by a revocation of 14876c23, which it may follow", identity.IsRevoked(revocations), false)
+	var learned LearnedRevocations
+	learned.Merge(revocations)
+	revocations[0].Generation = 1
+	require.Equal(t, "IsRevoked", identity.IsRevoked(revocations), true)
+	require.Equal(t, "hasGrown", learned.Merge(revocations), true)
+	require.ErrorContains(t, learned.CheckServer(identity), "is revoked")
+	identity.Generation = 2
+	require.Equal(t, "IsRevoked by an outdated list", identity.IsRevoked(revocations), false)
 }

@@ -660,6 +660,7 @@ components:
         serial: {type: string, description: "The whole hexadecimal number, in either case, with or without colons."}
         name: {type: string}
         issued_before: {type: string, format: date-time}
+        generation: {type: integer, description: Counts the revocations of the name. The witnesses set it.}
 
     Status:
       type: object

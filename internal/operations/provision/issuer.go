@@ -42,8 +42,9 @@ type Bundle struct {
 
 	isRevoked bool
 	issuedAt  time.Time
-	// supersedes is that of pki.Identity.
+	// supersedes and generation are those of pki.Identity.
 	supersedes time.Time
+	generation uint64
 }
 
 // IsRevoked reports whether Issuer.Revocations covered the certificate when it was read.
@@ -115,22 +116,22 @@ func (i *Issuer) GetNextIssueTime(name string) time.Time {
 	return next
 }
 
-// findLatestRevocation returns the latest IssuedBefore for name in Revocations and the context, or zero. If those may be outdated,
-// it includes replacedBound and what the earlier certificates of name supersede.
-func (i *Issuer) findLatestRevocation(name string, replacedBound time.Time) time.Time {
+// findLatestRevocation returns the latest IssuedBefore and Generation for request.Name in Revocations and the context, or zeros.
+// If those may be outdated, it includes what request and the earlier certificates of that name supersede.
+func (i *Issuer) findLatestRevocation(request pki.Request) (issuedBefore time.Time, generation uint64) {
 	bounds := []time.Time{{}}
 	for _, revocation := range slices.Concat(i.Revocations, i.context.Revocations) {
-		if revocation.Name == name {
-			bounds = append(bounds, revocation.IssuedBefore)
+		if revocation.Name == request.Name {
+			bounds, generation = append(bounds, revocation.IssuedBefore), max(generation, revocation.Generation)
 		}
 	}
 	if !i.HasCurrentRevocations {
-		bounds = append(bounds, replacedBound)
-		for _, previous := range i.ListBundlesNamed(name) {
-			bounds = append(bounds, previous.supersedes)
+		bounds, generation = append(bounds, request.Supersedes), max(generation, request.Generation)
+		for _, previous := range i.ListBundlesNamed(request.Name) {
+			bounds, generation = append(bounds, previous.supersedes), max(generation, previous.generation)
 		}
 	}
-	return slices.MaxFunc(bounds, time.Time.Compare)
+	return slices.MaxFunc(bounds, time.Time.Compare), generation
 }
 
 // CheckProcess returns the error that AddProcess would, as far as that is known without writing.
@@ -285,7 +286,10 @@ func (i *Issuer) Renew(directory string, extraHosts []string) (Bundle, error) {
 	if err != nil {
 		return Bundle{}, err
 	}
-	bundle, err := i.writeCredentials(directory, pki.Request{Role: previous.Role, Name: previous.Name, Hosts: append(hosts, extraHosts...), Supersedes: previous.supersedes})
+	bundle, err := i.writeCredentials(directory, pki.Request{
+		Role: previous.Role, Name: previous.Name, Hosts: append(hosts, extraHosts...),
+		Supersedes: previous.supersedes, Generation: previous.generation,
+	})
 	bundle.ReplacedSerial = previous.Serial
 	return bundle, err
 }
@@ -333,13 +337,13 @@ func (i *Issuer) readBundle(directory string) (bundle Bundle, hosts []string, er
 	}
 	return Bundle{
 		Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: pki.FindExpiry(chain, roots),
-		isRevoked: identity.IsRevoked(i.Revocations), issuedAt: identity.IssuedAt, supersedes: identity.Supersedes,
+		isRevoked: identity.IsRevoked(i.Revocations), issuedAt: identity.IssuedAt, supersedes: identity.Supersedes, generation: identity.Generation,
 	}, hosts, nil
 }
 
 func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle, error) {
 	bundle, files := Bundle{Name: request.Name, Role: request.Role, Directory: directory}, getTLSFiles(directory)
-	request.Supersedes = i.findLatestRevocation(request.Name, request.Supersedes)
+	request.Supersedes, request.Generation = i.findLatestRevocation(request)
 	if i.authority == nil {
 		bundle.SigningRequest = filepath.Join(directory, tlsDirectoryName, signingRequestFileName)
 		return bundle, i.writeSigningRequest(bundle.SigningRequest, files, request)
@@ -350,7 +354,8 @@ func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle
 		return Bundle{}, err
 	}
 	_, identity, err := pki.ParseChain(issued.Certificate)
-	bundle.Serial, bundle.NotAfter, bundle.issuedAt, bundle.supersedes = identity.Serial, identity.NotAfter, identity.IssuedAt, identity.Supersedes
+	bundle.Serial, bundle.NotAfter, bundle.issuedAt = identity.Serial, identity.NotAfter, identity.IssuedAt
+	bundle.supersedes, bundle.generation = identity.Supersedes, identity.Generation
 	if err == nil {
 		err = i.recordExternalBundle(bundle, issued.Certificate)
 	}
@@ -362,7 +367,8 @@ func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle
 func (i *Issuer) writeSigningRequest(path string, files pki.Files, request pki.Request) error {
 	existingPEM, _ := os.ReadFile(path)
 	existing, _ := pki.ParseSigningRequest(existingPEM) // One that cannot be read supersedes nothing.
-	if _, err := os.Stat(files.Key); err == nil && !existing.Supersedes.Before(request.Supersedes) {
+	latest := topology.Revocation{IssuedBefore: request.Supersedes, Generation: request.Generation}
+	if _, err := os.Stat(files.Key); err == nil && !existing.IsOlderThan(latest) {
 		return nil
 	}
 	requestPEM, keyPEM, err := pki.CreateSigningRequest(i.context.Cluster, request)

@@ -57,6 +57,9 @@ type Revocation struct {
 	Serial       string    `json:"serial,omitempty" toml:"serial,omitempty"`
 	Name         string    `json:"name,omitempty" toml:"name,omitempty"`
 	IssuedBefore time.Time `json:"issued_before,omitzero" toml:"issued_before"`
+	// Generation counts the revocations of Name. It is 0 if 14876c23 or an earlier release committed the last one.
+	// A certificate that states a lower one is covered, whatever time it supersedes.
+	Generation uint64 `json:"generation,omitempty" toml:"-"`
 }
 
 // FindNode returns the data node with the given name, or nil.

@@ -52,6 +52,14 @@ func revokeCertificate(c *View, change Change) error {
 	case existing == nil && len(c.Revocations) >= MaxRevocations:
 		return Refuse("the cluster already has the maximum of %d revocations", MaxRevocations)
 	}
+	switch {
+	case isSerial:
+		revocation.Generation = 0
+	case existing == nil:
+		revocation.Generation = 1
+	default:
+		revocation.Generation = existing.Generation + 1
+	}
 	c.Revocations = append(slices.DeleteFunc(c.Revocations, sameSubject), revocation)
 	return nil
 }
