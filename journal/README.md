@@ -402,6 +402,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A standby's connection kept an asynchronous default through its promotion](bugs/bug-standby-connection-keeps-async-default.md)
 - [A standby replayed abandoned WAL after an outage of the log](bugs/bug-standby-replays-abandoned-timeline.md)
 - [A restart of the log's standbys made the fence refuse](bugs/bug-standby-restart-makes-the-fence-refuse.md)
+- [A standby that stores small segments on a busy disk does not catch up](bugs/bug-standby-stores-small-segments-slowly.md)
 - [The fence overlooked a standby with the receiver's name](bugs/bug-standby-takes-receivers-name.md)
 - [An async standby wrote log into its reserve](bugs/bug-standby-uses-reserve.md)
 - [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bugs/bug-start-marker-saves-with-fewer-copies.md)

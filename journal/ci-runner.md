@@ -52,8 +52,8 @@ Each 0.1 of headroom costs 40 s. The noisy run took 23 minutes with a headroom o
 - Under the race detector, `TestSiteOutlivesAKilledAndAPausedRelay` and `TestRollingRestartOfEveryProcessLosesNothing` timed out in that run. They had the default
   reservation on cores that other work saturated, and saved under 50 of 300 records a second. They wait for a small lag or a status without warnings, so they are exclusive now, and passed in the second run.
   The other 880 jobs passed, at a load average of up to 230.
-- In the second run, `TestRemovalOfDeadStandbyFreesLogAlthoughThePrimaryDies` failed under the race detector, while a flush took 206 ms. After 90 s a node that reported 632 KiB of log
-  still occupied 15 MiB. [One way to get there](bugs/bug-recycling-starves-deletion.md) is fixed, but is not proven to be the cause. The queue reserves cores, but all jobs share one disk.
+- In the second run, `TestRemovalOfDeadStandbyFreesLogAlthoughThePrimaryDies` failed under the race detector, while a flush took 206 ms. After 90 s the primary still occupied 15 MiB,
+  most likely with log for [a standby that could not store it fast enough](bugs/bug-standby-stores-small-segments-slowly.md). The queue reserves cores, but all jobs share one disk.
 - Sleeps gain little. Almost all in the tests on real processes are windows in which something must not happen, and shortening one would weaken its test. A job that waits reserves a quarter of a core.
   The 10 s tests of `httpapi` and `transport` check the deadlines of real sockets. `TestStartedReadEndsIfTheArchiveHangs` hangs under `testing/synctest`, because a goroutine
   of the archive's reader waits in a `sync.Once`, which stops the fake clock.
