@@ -64,7 +64,8 @@ With --archive it needs no cluster and no context. The archive's end is not the
 log's, so a recovery without a target aborts there unless --allow-stale is given.
 
 During a recovery, a background process reads the following segments ahead.`,
-		Example: "  restore_command = '" + strings.ReplaceAll(restore.RestoreCommandPrefix, "'", "''") + `epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'`,
+		Example: "  restore_command = '" + strings.ReplaceAll(restore.RestoreCommandPrefix, "'", "''") + `epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'
+  wal_keep_size = '1GB'`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			return abort(cobra.ExactArgs(2)(command, arguments))
 		},

@@ -12,3 +12,5 @@ Having `restore-wal` write the setting and signal the postmaster was rejected: i
 **What remains.** A replica that only streams, or a recovery with another program, never runs `restore-wal`. `fence --dsn` could check the former. It is a known issue.
 
 **Tests.** `TestPostgresRecoveryWithoutWALKeepSizeFailsAtItsFirstUse`, and the marked `TestPostgresAcceptsARestartedRecoveryWithoutWALKeepSize`
+
+The reproductions `restore-wal-out-of-memory-ends-recovery` and `standby-backup-refused-for-padding` recover without the setting, so their set-up needs the changelog's upgrade step. With it both pass.
