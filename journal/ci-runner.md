@@ -57,3 +57,5 @@ Each 0.1 of headroom costs 40 s. The noisy run took 23 minutes with a headroom o
 - Sleeps gain little. Almost all in the tests on real processes are windows in which something must not happen, and shortening one would weaken its test. A job that waits reserves a quarter of a core.
   The 10 s tests of `httpapi` and `transport` check the deadlines of real sockets. `TestStartedReadEndsIfTheArchiveHangs` hangs under `testing/synctest`, because a goroutine
   of the archive's reader waits in a `sync.Once`, which stops the fake clock.
+- A third run, of 23 minutes at a load average of up to 240, failed 5 of 1,206 jobs. Two were faults of tests: a scenario's precondition under one seed, and a race with a backup's marker. Three loaded clusters timed out under the race detector.
+  Two of those need a standby to gain on the write rate ([one is traced](bugs/bug-standby-stores-small-segments-slowly.md)), and are exclusive now. That avoids the shortage; it does not make the product faster under it.

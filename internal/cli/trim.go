@@ -18,7 +18,7 @@ func newTrimCommand() *cobra.Command {
 at a time, once no standby needs them. OFFSET may not exceed the saved offset.
 
 A node with a size or a duration as its own history window keeps what that window
-covers, and the command names it. Until that node has reported that it still has those
+covers, and the command names it. Until that node has read and verified those
 records, the others keep them on disk too, unless they are short of space. If it does not
 report in time, the trim is committed, and the command names it and exits with 4.
 

@@ -17,3 +17,6 @@
 **Cost.** A power cut of the whole commit set during a write can leave a warning that an operator must clear. A write that the device lost entirely leaves no trace.
 
 **Test.** `TestDamagedLastBatchIsKeptAndReported`, `TestTornTailIsReportedUntilItIsDismissedOrDeleted`, `TestRecoveryCutsNothingAfterATransientReadFault` and `TestCheckWarnsOfATornTail`.
+
+**Now under "Limits".** An independent model tester checked the argument against the code, and corrected three claims of the first wording. The window is about a second, not at most one, since the saved point waits for queued
+disk requests. A mark written at once would shrink it to about one flush, so its existence is inherent and its length is a choice. And a second flush doubles the disk's time, not the whole latency.
