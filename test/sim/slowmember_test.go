@@ -232,19 +232,26 @@ func TestFlappingStandbyStallsWritesAtMostThreeTimes(t *testing.T) {
 }
 
 // countSwapsUnderPauses pauses every node again and again, as on a machine that is short of CPU.
-func (c *scenario) countSwapsUnderPauses(duration, maxPauseDuration time.Duration) int {
+// A node runs for minRunDuration between two of its pauses. If that is 0, they may overlap.
+func (c *scenario) countSwapsUnderPauses(duration, maxPauseDuration, minRunDuration time.Duration) int {
 	epoch := c.getNewest().Epoch
+	earliestPauseTimes := map[*host]time.Duration{}
 	for end := c.now + duration; c.now < end; c.runFor(c.drawDuration(0, 100*time.Millisecond)) {
 		paused := drawElement(c.random, c.listHosts(kindNode)...)
+		if delay := earliestPauseTimes[paused] - c.now; minRunDuration > 0 && delay > 0 {
+			c.runFor(delay)
+		}
 		paused.pauseProcess()
-		c.schedule(c.drawScale(time.Millisecond, maxPauseDuration), paused.resumeProcess)
+		pauseDuration := c.drawScale(time.Millisecond, maxPauseDuration)
+		c.schedule(pauseDuration, paused.resumeProcess)
+		earliestPauseTimes[paused] = c.now + pauseDuration + minRunDuration
 	}
 	return int(c.getNewest().Epoch - epoch)
 }
 
 func TestBusyMachinesCauseNoChurn(t *testing.T) {
 	runScenario(t, addLocalSpare, func(c *scenario) {
-		swapCount := c.countSwapsUnderPauses(30*time.Second, 80*time.Millisecond)
+		swapCount := c.countSwapsUnderPauses(30*time.Second, 80*time.Millisecond, 0)
 		c.require(swapCount <= 1, "the commit set changed %d times", swapCount)
 		if swapCount > 0 {
 			knownbug.AllowFailure(t, "Busy machines can cause a needless swap", "was replaced",
@@ -256,7 +263,8 @@ func TestBusyMachinesCauseNoChurn(t *testing.T) {
 // Nearly every seed of TestBusyMachinesCauseNoChurn has its one swap, so this bounds the known issue by the length of the pauses.
 func TestShortPausesCauseNoSwap(t *testing.T) {
 	runScenario(t, addLocalSpare, func(c *scenario) {
-		swapCount := c.countSwapsUnderPauses(10*time.Second, 20*time.Millisecond)
+		// Without time for a flush between them, two pauses are one stall, which may exceed the 25 ms that permit a swap.
+		swapCount := c.countSwapsUnderPauses(10*time.Second, 20*time.Millisecond, 5*time.Millisecond)
 		c.require(swapCount == 0, "the commit set changed %d times", swapCount)
 	})
 }
