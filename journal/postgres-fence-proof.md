@@ -13,7 +13,7 @@ Each fix added a rule for one more gap: reloads, restarts of the log's nodes, ch
 | A default of a role or database, or a subscription | A transaction changes it, and becomes visible only after its `COMMIT` has waited. So the log has it first. |
 | A session's `SET`, a restart with other arguments, a client that takes a standby's name | None. They are in the README's limits. |
 
-So a stored check of a pinned server stays true until the log's WAL has such a transaction. The other proofs are a check of the running server, and the end of its timeline in the log.
+So a stored check of a pinned server stays true until the log's WAL has such a transaction. The other proofs are a check of the running server, and its shutdown checkpoint in the log. A standby at its address [is none](bugs/bug-fence-takes-replica-for-old-primary.md).
 
 ## Finding a change in the WAL
 

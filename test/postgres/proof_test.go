@@ -121,37 +121,38 @@ func TestPostgresFenceTakesATLSAlertForARunningServer(t *testing.T) {
 
 func TestPostgresFencePassesOnceAnUnpinnedTimelineHasEnded(t *testing.T) {
 	t.Parallel()
-	for _, ending := range []string{"shutdown", "standby", "standby with more WAL"} {
-		t.Run(ending, func(t *testing.T) {
+	f := newFixture(t, nil)
+	primary, _ := f.startUnpinnedPrimary()
+	primary.stop(syscall.SIGINT)
+	f.awaitCheck(2, "not attached")
+	f.cluster.MustRun("", "postgres", "fence")
+}
+
+// After a loss of power, Patroni starts the old primary as a standby, and promotes it.
+func TestPostgresOldPrimaryThatHasBecomeAStandbyPassesOnlyIfItWasPinned(t *testing.T) {
+	t.Parallel()
+	for _, isPinned := range []bool{true, false} {
+		t.Run(fmt.Sprint("isPinned=", isPinned), func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, nil)
-			primary, receiver := f.startUnpinnedPrimary()
-			if ending == "shutdown" {
-				primary.stop(syscall.SIGINT)
-				f.awaitCheck(2, "not attached")
-				f.cluster.MustRun("", "postgres", "fence")
-				return
+			var primary *server
+			var receiver *process
+			if isPinned {
+				primary = f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+			} else {
+				primary, receiver = f.startUnpinnedPrimary()
 			}
-			resumeWriter := primary.suspendBackgroundWriter() // Its WAL might not reach the log.
 			primary.execute("INSERT INTO commits VALUES (1)")
 			receiver.stop(syscall.SIGKILL)
-			if ending == "standby with more WAL" {
-				primary.executeLocally("INSERT INTO commits VALUES (2)")
-			}
-			require.NoError(t, primary.command.Process.Signal(syscall.SIGQUIT))
-			resumeWriter()
-			primary.awaitExit()
-			f.expectStatus(3, acceptUnverified, "", "postgres", "fence")
-
-			// After a loss of power, Patroni starts the old primary as a standby.
+			primary.stop(syscall.SIGQUIT)
 			f.writeFile("primary/standby.signal", "")
-			restarted := f.startServer("primary", fmt.Sprint("port=", primary.getPort()))
+			restarted := f.startServer("primary", synchronousSetting, fmt.Sprint("port=", primary.getPort()))
 			restarted.dsn = primary.dsn
 			restarted.awaitCondition("pg_is_in_recovery()")
-			if ending == "standby" {
-				f.cluster.MustRun("", "postgres", "fence")
+			if isPinned {
+				f.cluster.MustRun("", "postgres", "fence", "--dsn", restarted.dsn)
 			} else {
-				f.expectStatus(3, acceptUnverified, "", "postgres", "fence")
+				f.expectStatus(3, acceptUnverified, "", "postgres", "fence", "--dsn", restarted.dsn)
 			}
 		})
 	}

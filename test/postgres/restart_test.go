@@ -124,11 +124,59 @@ func TestPostgresFenceTakesNoReplicaAtThePrimarysAddressForTheEndedPrimary(t *te
 	standby = f.restartStandby("standby", "")
 	standby.awaitCondition("count(*) = 2 FROM commits")
 	link.target.Store(new(standby.getAddress()))
-	var err error
-	if f.cluster.Run("", "postgres", "fence", "--dsn", standby.dsn).Status == 0 {
-		err = errors.New("the fence passed although the log lacks a returned COMMIT")
+	f.expectStatus(3, acceptUnverified, "", "postgres", "fence", "--dsn", standby.dsn)
+}
+
+func TestPostgresFenceChecksAPromotedServerBeforeTheLogHasItsTimeline(t *testing.T) {
+	t.Parallel()
+	for _, bypass := range []string{"none", "default", "restart", "default at another address"} {
+		t.Run(bypass, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			f.initDatabase("primary", smallSegments)
+			primary := f.startServer("primary", synchronousSetting, keepWALSetting).awaitWritable()
+			link, receiver := f.startProxiedReceiver(primary)
+			second := f.startStandby(primary, "second", "")
+			third := f.startStandby(second, "third", "")
+			primary.stop(syscall.SIGQUIT)
+			receiver.stop(syscall.SIGTERM)
+			f.cluster.MustRun("", "postgres", "fence", "--dsn", second.dsn)
+			second.execute("SELECT pg_promote()")
+			third.awaitCondition("count(*) = 1 FROM pg_stat_wal_receiver WHERE received_tli = 2 AND flushed_lsn = pg_last_wal_replay_lsn()")
+			third.awaitCondition("pg_last_wal_replay_lsn() >= '" + second.getValue("SELECT pg_current_wal_flush_lsn()::text") + "'")
+			third.stopStreaming()
+			switch bypass {
+			case "restart":
+				second = second.commitBetweenRestarts("second", "INSERT INTO commits VALUES (1)")
+			case "default", "default at another address":
+				second.cancelCommit("ALTER ROLE postgres SET synchronous_commit = local")
+				second.execute("INSERT INTO commits VALUES (1)", "ALTER ROLE postgres RESET ALL")
+			}
+			arguments := []string{"postgres", "fence", "--dsn", third.dsn}
+			if bypass == "default at another address" {
+				var err error
+				if f.cluster.Run("", arguments...).Status == 0 {
+					err = errors.New("the fence passed although the log lacks a returned COMMIT")
+				}
+				knownbug.ExpectFailure(t, "A promoted server that no receiver has reached counts as lost", "the fence passed", err)
+				return
+			}
+			link.target.Store(new(second.getAddress()))
+			if bypass == "none" {
+				f.cluster.MustRun("", arguments...)
+
+				// Without a replica, it is the server that takes over, as a restore is, and needs no pin.
+				second.stop(syscall.SIGINT)
+				f.writeFile("second/postgresql.auto.conf", synchronousSetting+"\n")
+				second.restart("second", keepWALSetting)
+				f.cluster.MustRun("", "postgres", "fence")
+				return
+			}
+			f.expectStatus(3, acceptUnverified, "", arguments...)
+			second.stop(syscall.SIGQUIT)
+			f.expectStatus(3, acceptUnverified, "", arguments...)
+		})
 	}
-	knownbug.ExpectFailure(t, "A restarted replica at the old primary's address passes for it", "the fence passed", err)
 }
 
 func TestPostgresFenceSeesWhatAReceiverReadDuringAnOutageOfTheLog(t *testing.T) {

@@ -12,9 +12,6 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// formerPrimaryQuery is false for a standby that has replayed a commit from after its own start, which another server has written.
-const formerPrimaryQuery = "SELECT (pg_catalog.pg_last_xact_replay_timestamp() > pg_catalog.pg_postmaster_start_time()) IS NOT TRUE"
-
 // Probe is a check of the old primary while no receiver streams from it.
 type Probe struct {
 	Exceptions []wire.AsyncException
@@ -22,8 +19,8 @@ type Probe struct {
 	Err error
 	// IsSource is true if the server is a primary on the log's timeline.
 	IsSource bool
-	// HasEnded is true if it has become a standby on that timeline, and the log has all of its WAL.
-	HasEnded bool
+	// isSuccessor is true if it is the old primary, but on a descendant of that timeline.
+	isSuccessor bool
 
 	systemID   walformat.SystemID
 	timeline   walformat.Timeline
@@ -32,8 +29,12 @@ type Probe struct {
 }
 
 // ProbeServer checks the server at the address in stored, which is the state of view. It finds nothing on a server of another database.
+//
+// A server on a later timeline is the old primary if a receiver has accepted it, or isPromotingReplica.
+// Otherwise it is the new one, such as a restore at the same address.
 func ProbeServer(
 	ctx context.Context, view *logview.View, stored logview.SourceState, checked *pgserver.Server, receiverName string,
+	isPromotingReplica bool,
 ) Probe {
 	ctx, cancel := context.WithTimeout(ctx, max(pgserver.SettingsTimeout, checked.Host.GetConnectTimeout()))
 	defer cancel()
@@ -41,15 +42,13 @@ func ProbeServer(
 	if probe.Err = checked.Describe(ctx); probe.Err != nil || checked.SystemID != view.SystemID {
 		return probe
 	}
-	isOnTimeline := checked.Flushed.Timeline == view.Last.Timeline
+	// A standby proves nothing: no query tells the old primary from a replica that has taken its address.
 	if checked.Conn.ParameterStatus("in_hot_standby") == "on" {
-		if isOnTimeline && checked.Flushed.LSN <= view.Last.GetEnd().LSN {
-			isFormerPrimary, _ := checked.QueryValue(ctx, formerPrimaryQuery) // A failure leaves the other proofs.
-			probe.HasEnded = isFormerPrimary == "t"
-		}
 		return probe
 	}
-	probe.IsSource = isOnTimeline
+	probe.timeline, probe.IsSource = checked.Flushed.Timeline, checked.Flushed.Timeline == view.Last.Timeline
+	probe.isSuccessor = !probe.IsSource && checked.History.DescendsFrom(view.History) &&
+		(isPromotingReplica || probe.timeline == stored.Timeline)
 	probe.Err = probe.readPrimary(ctx, view, stored, checked, receiverName)
 	return probe
 }
@@ -115,13 +114,13 @@ func (p *Probe) readSettings(
 // ScanUnsavedWAL follows ProbeServer. It adds an exception if the WAL that the log lacks has a change of the catalog that has taken
 // effect. The COMMIT of that change did not wait, and the catalog need not show its result any more.
 func (p *Probe) ScanUnsavedWAL(ctx context.Context, view *logview.View, checked *pgserver.Server) {
-	if !p.IsSource || p.Err != nil || logview.HasException(p.Exceptions, logview.UnverifiedException) {
+	if !p.IsSource && !p.isSuccessor || p.Err != nil || logview.HasException(p.Exceptions, logview.UnverifiedException) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, pgserver.SettingsTimeout)
 	defer cancel()
 	scanner := walformat.ChangeScanner{Format: checked.Format}
-	for from := view.Last.GetEnd().LSN; from < checked.Flushed.LSN; {
+	for from := getUnsavedStart(view, checked); from < checked.Flushed.LSN; {
 		to := min(checked.GetSegmentStart(from)+checked.SegmentBytes, checked.Flushed.LSN)
 		wal, err := checked.ReadWAL(ctx, from, to)
 		if err != nil {
@@ -135,6 +134,14 @@ func (p *Probe) ScanUnsavedWAL(ctx context.Context, view *logview.View, checked 
 		}
 		from = to
 	}
+}
+
+// getUnsavedStart returns the start of the WAL that the log lacks. checked is on the log's timeline or a descendant.
+func getUnsavedStart(view *logview.View, checked *pgserver.Server) walformat.LSN {
+	if len(checked.History) > len(view.History) {
+		return min(view.Last.GetEnd().LSN, checked.History[len(view.History)].Begin)
+	}
+	return view.Last.GetEnd().LSN
 }
 
 // readPrimary keeps what it has read before a failure.
@@ -153,7 +160,9 @@ func (p *Probe) readPrimary(
 	p.isUnpinned = !postmaster.IsPinned()
 	// ServerException covers the WAL that the log lacks.
 	isAsync := logview.HasException(p.Exceptions, logview.ServerException) || slices.Contains(stored.ExceptionNames, logview.ServerException)
-	if p.IsSource && !isAsync && !postmaster.IsUnchangedSince(stored) && postmaster.FlushedLSN > view.Last.GetEnd().LSN {
+	hasUnsavedWAL := p.isSuccessor || p.IsSource && postmaster.FlushedLSN > view.Last.GetEnd().LSN
+	isPinnedSincePromotion := p.isSuccessor && postmaster.IsPinned() && postmaster.HasRunSince(checked.History[len(view.History)].Begin)
+	if hasUnsavedWAL && !isAsync && !postmaster.IsUnchangedSince(stored) && !isPinnedSincePromotion {
 		p.Exceptions = append(p.Exceptions, newUnverified("%s", describeUncheckedWAL(postmaster.FlushedLSN))...)
 	}
 	if len(postmaster.Exceptions) > 0 { // It is not stored, since it may be of this role alone, or end by itself.
@@ -167,16 +176,18 @@ func (p *Probe) readPrimary(
 // StoreResult adds the result to state, which is that of view, and saves it if it has changed, so that it outlasts the server.
 // It removes no exception. The log may lack the commits that one has let pass, until a receiver streams again.
 func (p *Probe) StoreResult(ctx context.Context, log logview.ReceiverLog, view *logview.View, state *logview.SourceState) error {
-	if !p.IsSource {
-		return nil
-	}
 	previous := state.EncodeJSON()
-	for _, exception := range wire.BoundExceptions(slices.Clone(p.Exceptions)) {
-		state.AddExceptionName(exception.Name)
-	}
-	state.Defaults, state.IsPinned = p.catalog.addDefaults(state.Defaults), state.IsPinned && !p.isUnpinned
-	if view.HasSourceShutDown(ctx, *state) {
-		state.RunningLSN = view.Last.GetEnd().LSN
+	switch {
+	case p.IsSource:
+		for _, exception := range wire.BoundExceptions(slices.Clone(p.Exceptions)) {
+			state.AddExceptionName(exception.Name)
+		}
+		state.Defaults, state.IsPinned = p.catalog.addDefaults(state.Defaults), state.IsPinned && !p.isUnpinned
+		if view.HasSourceShutDown(ctx, *state) {
+			state.RunningLSN = view.Last.GetEnd().LSN
+		}
+	case p.isSuccessor && len(p.Exceptions) > 0: // Its pin is no proof after its loss.
+		state.IsSuccessorPinned, state.IsPinned = false, state.IsPinned && state.Timeline != p.timeline
 	}
 	if state.EncodeJSON() == previous {
 		return nil

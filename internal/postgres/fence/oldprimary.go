@@ -35,7 +35,7 @@ const (
 // log has each COMMIT that returned, apart from the Exceptions:
 //
 //   - A receiver or this process has just checked the server.
-//   - Its timeline has ended in the log: that has its shutdown checkpoint, or it is a standby whose WAL the log has.
+//   - Its timeline has ended in the log, which has its shutdown checkpoint.
 //   - It was pinned at the last stored check, and the log has no later change of its catalog.
 type assessment struct {
 	*wire.ReceiverStatus
@@ -72,7 +72,7 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 			} else if err != nil {
 				return assessment{}, fmt.Errorf("save the check of the old primary: %w", err)
 			}
-			result.hasEnded = probe.HasEnded || view.HasSourceShutDown(ctx, result.stored)
+			result.hasEnded = view.HasSourceShutDown(ctx, result.stored)
 			result.addDetachedFindings(probe)
 		}
 		result.addUncheckedChanges(isDetached && options.DSN != "")
@@ -135,7 +135,7 @@ func probeSource(ctx context.Context, view *logview.View, stored logview.SourceS
 	defer func() { _ = conn.Close(ctx) }()
 	receiverName := cmp.Or(stored.ApplicationName, options.ApplicationName)
 	checked := &pgserver.Server{Conn: conn, Host: host}
-	probe := commitcheck.ProbeServer(ctx, view, stored, checked, receiverName)
+	probe := commitcheck.ProbeServer(ctx, view, stored, checked, receiverName, options.DSN != "")
 	probe.ScanUnsavedWAL(ctx, view, checked)
 	return probe
 }

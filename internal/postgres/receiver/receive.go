@@ -353,7 +353,7 @@ func readPrecedingPages(ctx context.Context, a *logview.View, source *pgserver.S
 
 // checkRefusedSource checks the settings of the server at the last source's address, and adds the result to refusal.
 func (r *receiver) checkRefusedSource(ctx context.Context, a *logview.View, source *pgserver.Server, state logview.SourceState, refusal error) error {
-	probe := commitcheck.ProbeServer(ctx, a, state, source, r.options.ApplicationName)
+	probe := commitcheck.ProbeServer(ctx, a, state, source, r.options.ApplicationName, false)
 	if err := probe.StoreResult(ctx, r.log, a, &state); err != nil {
 		return logview.LogError{Err: err}
 	}
