@@ -25,8 +25,8 @@ The primary computes them, since after a restart in an outage only its ledger kn
 
 A report settles only the release whose epoch it names. Otherwise an old report could remove a range that was just released again.
 
-A change is limited to 8 KiB, so one release has 32 ranges, and 64 can be pending. Held log comes first, 8 ranges are reserved for it, and it is merged only if it does not fit: many scattered losses must not keep a release from freeing a disk.
-Log that only the archive has is never merged into a range of losses. Further losses stay reported, and the plan says to run the command again.
+A change is limited to 8 KiB, so one release has 32 ranges, and 64 can be pending. Held log comes first, and 8 ranges are reserved for it: losses that no node holds must not keep a release from freeing a disk.
+No ranges are merged. If the held ones do not fit, the release ends with the last that does. Further losses stay held or reported, and the plan says to run the command again.
 
 If no extent and no ledger survive, as after an override in an outage, nobody knows where the archive ends. The release then [names no log](bugs/bug-release-names-other-log.md), and only ends the hold.
 
@@ -76,3 +76,15 @@ It also checked the README's limit on an object that nobody has read. The first 
 So does the part on a node that crashes before it answers, since that run equals one without the read.
 The former wording, "a failed read of which no record survives", also covered a read that had answered without a primary. That was preventable, so [the node now stores it](bugs/bug-uncommitted-hold-is-dropped.md).
 What remains is a node that can reach neither another node nor the store, and to the others that is again a run without the read.
+
+## A second reading of the changed checks
+
+| Check | Result |
+|---|---|
+| `TestNewArchiveMakesNoNodeCopyALongerWindow` takes the lowest first offset of five nodes | Justified. The archive starts at the oldest log that a node without a longer window has, so n4's start was no valid bound. The bound still lies after the old log, so a start within n1's longer window fails. |
+| `checkRecordedLoss` applies a range's first offset | Justified. It omits only records before the offset that the loss itself states. The check that no holder has the log is unchanged. |
+| `TestArchiveReleaseEndsOnlyAnEarlierHold` names the range | Stricter. It keeps its assertions, and adds that a release without that range ends no hold. |
+| The simulator permits the loss of unarchived log after a release with no known end | The permission is justified, since the plan states that risk, and it covers no archived log. Its condition is wider than its reason: any release whose ranges end before its offset gets it, even if the end was known. So the random seeds would not report such a release as an unexplained loss. `TestReleaseNamesWhatTheArchiveLacks` and `TestReleaseInAnOutageStartsAtTheArchivesEnd` assert that range directly. |
+
+The README's limit holds for an unread object, and for a node that crashes before it answers or stays out of reach while the store refuses writes: the other nodes see a run without that read.
+From reading, one case lies outside its wording. The answer waits at most 1 s, and not for the node's own flush, so a node without a primary whose disk is slower can answer, crash, and forget the read. That also needs a store that refuses the marker.

@@ -313,7 +313,9 @@ func (s *simulation) recordUnnamedRelease(previous *topology.View, change topolo
 
 // makeArchiveRelease returns the change of `archive release`.
 func makeArchiveRelease(status *wire.ArchiveStatus) topology.Change {
-	return topology.Change{Kind: topology.KindSkipArchive, Offset: status.Release.Offset, Lost: status.Release.Ranges}
+	return topology.Change{
+		Kind: topology.KindSkipArchive, Offset: status.Release.Offset, Lost: status.Release.Ranges, ReleaseBasis: new(status.ReleaseBasis),
+	}
 }
 
 // findUnfinishedArchiveWork requires that a reader without a cluster gets the saved log, to its last record.

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -173,6 +174,7 @@ func TestReleaseAfterAnOverrideInAnOutageGivesUpNoArchivedObject(t *testing.T) {
 		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), c.now+time.Hour
 		unarchived := ids.Position(c.writeHistory(32 << 10))
 		c.writeHistory(64 << 10)
+		staleRelease := makeArchiveRelease(c.getArchiveStatus())
 		applyToEach(c.listHosts(kindNode), (*host).killProcess)
 		applyToEach([]*host{c.n1, c.n4, c.n5, c.n6}, (*host).startProcess)
 		c.runFor(5 * time.Second)
@@ -181,6 +183,8 @@ func TestReleaseAfterAnOverrideInAnOutageGivesUpNoArchivedObject(t *testing.T) {
 		c.waitForWrites()
 		c.runFor(2 * time.Second)
 		c.require(c.getArchiveStatus().IsEndUnknown, "the archive's end is known after the override")
+		_, err := topology.Apply(c.getNewest(), staleRelease)
+		c.require(err != nil && strings.Contains(err.Error(), "before the override"), "the earlier plan returns %v, expected a refusal", err)
 		c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
 		c.waitFor("the hold has ended", func() bool { return c.n4.getNode().first > unarchived })
 		c.deleteSegments(func(stored archive.Segment) bool { return stored.Key == segment.Key })
@@ -208,4 +212,57 @@ func TestFailedReadWithoutAPrimarySurvivesACrashOfItsNode(t *testing.T) {
 		err := c.checkReplacementBeforeRelease(segment)
 		c.require(err == nil, "%v", err)
 	})
+}
+
+// Only n6 has the log of the deleted objects, and the store refuses their uploads.
+func TestReleaseOfManyHeldRangesIsRepeatedAndNamesNoIntactObject(t *testing.T) {
+	for name, isAutomatic := range map[string]bool{"archive release": false, "archive_on_full": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { useArchiveForever(p); p.policy.Archive.AllowsGap = isAutomatic }, func(c *scenario) {
+				const lostCount = topology.MaxArchiveRanges + 4
+				c.setOwnWindow(c.n6, "until_trim")
+				for len(c.store.segments) <= 2*lostCount {
+					c.writeHistory(64 << 10)
+				}
+				c.writeHistory(256 << 10)
+				c.runFor(3 * time.Second)
+				var lost, intact ids.RangeSet
+				for position := ids.Position(0); len(lost) < lostCount; position = lost.GetEnd().Position {
+					kept := c.findObject(position)
+					intact = intact.Union(ids.RangeSet{kept.GetRange()})
+					deleted := c.findObject(kept.End.Position)
+					lost = lost.Union(ids.RangeSet{deleted.GetRange()})
+				}
+				c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+				c.deleteSegments(func(stored archive.Segment) bool { return slices.Contains(lost, stored.GetRange()) })
+				c.store.destroyed = lost
+				c.waitFor("the deleted objects are missing", func() bool { return slices.Equal(c.getArchiveStatus().Extent.Missing, lost) })
+				c.setOwnWindow(c.n6, "default")
+				c.runFor(time.Second)
+				if isAutomatic {
+					c.hasSmallDisk = true
+					c.n6.disk.memory.SetCapacity(c.n6.disk.memory.GetUsedBytes() + c.reserveBytes + 8<<10)
+					c.waitFor("the archive's hold is dropped", func() bool { return len(c.getNewest().Archive.Released) > 0 })
+				} else {
+					c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
+				}
+				released := c.getNewest().Archive.Released
+				c.require(len(released.Intersect(intact)) == 0, "the intact objects %+v are released", released.Intersect(intact))
+				c.runFor(2 * time.Second)
+				if unnamed := lost.Subtract(c.getNewest().Archive.Released); len(unnamed) > 0 {
+					c.require(c.n6.getNode().first <= unnamed.GetFirst().Position, "n6 has released %+v, which no release names", unnamed[0])
+				}
+				if isAutomatic {
+					c.n6.disk.memory.SetCapacity(c.n6.disk.memory.GetUsedBytes() + c.reserveBytes + 8<<10)
+				} else {
+					c.commitChange(makeArchiveRelease(c.getArchiveStatus()))
+				}
+				c.waitFor("n6 has released all lost log", func() bool { return c.n6.getNode().first >= lost.GetEnd().Position })
+				released = c.getNewest().Archive.Released
+				c.require(slices.Equal(released.Intersect(lost.Union(intact)), lost), "Released is %+v, expected %+v", released, lost)
+				c.n6.disk.memory.SetCapacity(c.diskBytes)
+				c.store.faultyUntil = c.now
+			})
+		})
+	}
 }

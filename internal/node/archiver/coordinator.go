@@ -351,7 +351,7 @@ func (c *Coordinator) describeExtent(configuration *topology.Configuration, last
 func (c *Coordinator) GetStatus(now time.Time, cluster *Cluster) *wire.ArchiveStatus {
 	status := &wire.ArchiveStatus{Extent: c.extent, Failure: c.failure, HasSecondUploader: !c.duplicatedAt.IsZero() && now.Sub(c.duplicatedAt) < incidentMemory}
 	status.Release, status.OmittedLossCount = c.DescribeRelease(cluster, cluster.Saved)
-	status.IsEndUnknown = cluster.isArchiveEndUnknown()
+	status.IsEndUnknown, status.ReleaseBasis = cluster.isArchiveEndUnknown(), cluster.Configuration.GetReleaseBasis()
 	if uploader := cluster.Configuration.FindMember(c.uploader); uploader != nil {
 		status.Uploader = uploader.Name
 	} else if len(cluster.listCandidates()) == 0 {

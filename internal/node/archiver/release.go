@@ -17,13 +17,16 @@ const (
 )
 
 // DescribeRelease returns the change of `archive release`. It names only what the archive is known or suspected
-// to lack now, so that a later loss is reported. omittedCount is the number of lost ranges for which it has no room.
+// to lack now, so that a later loss is reported. omittedCount is the number of ranges for which it has no room.
 func (c *Coordinator) DescribeRelease(cluster *Cluster, end ids.Point) (release topology.ArchiveRelease, omittedCount int) {
-	release = c.describeHeldRelease(cluster, end, c.recheck.Get().Ranges)
+	release, omitted := c.describeHeldRelease(cluster, end, c.recheck.Get().Ranges)
 	if c.extent == nil {
-		return release, 0
+		return release, len(omitted)
 	}
 	lost := c.extent.Missing.Union(c.extent.Damaged).Subtract(ids.NewSuffix(end)).Subtract(release.Ranges)
+	if len(omitted) > 0 {
+		return release, len(omitted.Union(lost))
+	}
 	count := max(0, min(len(lost), countFreeRanges(cluster, reservedRangeCount)-len(release.Ranges)))
 	release.Ranges = release.Ranges.Union(lost[:count])
 	return release, len(lost) - count
@@ -31,14 +34,24 @@ func (c *Coordinator) DescribeRelease(cluster *Cluster, end ids.Point) (release 
 
 // DescribeGap returns the release of archive_on_full = "gap". It accepts no loss that holds no log, since that frees no space.
 func (c *Coordinator) DescribeGap(cluster *Cluster, end ids.Point) topology.ArchiveRelease {
-	return c.describeHeldRelease(cluster, end, nil)
+	release, _ := c.describeHeldRelease(cluster, end, nil)
+	return release
 }
 
 // describeHeldRelease names suspected, and the log before end that the nodes hold because the archive lacks it.
-func (c *Coordinator) describeHeldRelease(cluster *Cluster, end ids.Point, suspected ids.RangeSet) topology.ArchiveRelease {
+// If those ranges do not fit, the release ends with the last one that does, and the omitted ones stay held for the next release.
+func (c *Coordinator) describeHeldRelease(
+	cluster *Cluster, end ids.Point, suspected ids.RangeSet,
+) (release topology.ArchiveRelease, omitted ids.RangeSet) {
 	held := c.listUnarchivedLog(cluster).Union(suspected).Subtract(ids.NewSuffix(end))
 	maxCount := max(countFreeRanges(cluster, reservedRangeCount), min(countFreeRanges(cluster, 0), reservedRangeCount), 1)
-	return topology.ArchiveRelease{Offset: end.Offset, Ranges: coalesceRanges(held, maxCount)}
+	if len(held) > maxCount {
+		held = held.Subtract(cluster.Configuration.Archive.Released)
+	}
+	if len(held) > maxCount {
+		return topology.ArchiveRelease{Offset: held[maxCount-1].End.Offset, Ranges: slices.Clip(held[:maxCount])}, held[maxCount:]
+	}
+	return topology.ArchiveRelease{Offset: end.Offset, Ranges: held}, nil
 }
 
 // countFreeRanges returns how many ranges one release can add, and still leave room for reservedCount.

@@ -64,9 +64,29 @@ func TestAutomaticGapNamesOnlyHeldLog(t *testing.T) {
 	require.Equal(t, "named log", f.DescribeGap(&f.Cluster, newPoint(200)).Ranges, newRanges(110, 120, 150, 200))
 }
 
+func TestReleaseOfMoreHeldRangesThanFitNamesOnlyTheOldest(t *testing.T) {
+	const lostCount = topology.MaxArchiveRanges + 10
+	f, extent := newHoldingFixture(), &wire.ArchiveExtent{End: newPoint(100 + 2*lostCount)}
+	for position := 100; position < int(extent.End.Position); position += 2 {
+		extent.Missing = append(extent.Missing, newRanges(position, position+1)...)
+		extent.Ranges = append(extent.Ranges, newRanges(position+1, position+2)...)
+	}
+	f.reportExtent(extent)
+	oldest := extent.Missing[:topology.MaxArchiveRanges]
+	expected := topology.ArchiveRelease{Offset: oldest.GetEnd().Offset, Ranges: oldest}
+	require.Equal(t, "automatic release", f.DescribeGap(&f.Cluster, newPoint(200)), expected)
+	require.Equal(t, "omitted count, with the log after the archive's end", f.commitRelease(t, 200), 11)
+	require.Equal(t, "first release", f.Configuration.Archive.GetRelease(), expected)
+
+	require.Equal(t, "omitted count of the second release", f.commitRelease(t, 200), 0)
+	expected = topology.ArchiveRelease{Offset: newPoint(200).Offset, Ranges: newRanges(100, 200).Subtract(extent.Ranges)}
+	require.Equal(t, "both releases", f.Configuration.Archive.GetRelease(), expected)
+}
+
 func TestManyLossesDoNotKeepAReleaseFromFreeingTheDisks(t *testing.T) {
 	f, extent := newHoldingFixture(), &wire.ArchiveExtent{End: newPoint(1000)}
-	f.Plan.Assignments[0].Has = ids.NewSuffix(newPoint(500))
+	const firstHeld = 1000 - 2*(topology.MaxArchiveRanges-1) // With the log after the archive's end, the held ranges fill one release.
+	f.Plan.Assignments[0].Has = ids.NewSuffix(newPoint(firstHeld))
 	for position := 0; position < 1000; position += 2 {
 		extent.Missing = append(extent.Missing, newRanges(position, position+1)...)
 		extent.Ranges = append(extent.Ranges, newRanges(position+1, position+2)...)
@@ -74,11 +94,10 @@ func TestManyLossesDoNotKeepAReleaseFromFreeingTheDisks(t *testing.T) {
 	f.reportExtent(extent)
 	for end := 2000; end < 2005; end++ { // The store records none of them.
 		require.Equal(t, "whether losses are omitted", f.commitRelease(t, end) > 0, true)
-		held := ids.RangeSet{{First: newPoint(500), End: newPoint(end)}}.Subtract(extent.Ranges)
+		held := ids.RangeSet{{First: newPoint(firstHeld), End: newPoint(end)}}.Subtract(extent.Ranges)
 		require.Equal(t, "held log that is not released", held.Subtract(f.Configuration.Archive.Released), nil)
 	}
-	intact := extent.Ranges.Subtract(ids.NewSuffix(newPoint(500)))
-	require.Equal(t, "released log that only the archive has", intact.Intersect(f.Configuration.Archive.Released), nil)
+	require.Equal(t, "released log that is intact", extent.Ranges.Intersect(f.Configuration.Archive.Released), nil)
 }
 
 func TestOnlyAReportOfTheLastReleaseSettlesIt(t *testing.T) {

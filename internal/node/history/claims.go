@@ -339,6 +339,9 @@ func (p *Planner) MeasureArchiveHold(saved ids.Point) (heldBytes int64) {
 
 // findArchiveGap gives up the archive's claim up to the windows of a member that it fills, under archive_on_full = "gap".
 func (p *Planner) findArchiveGap(c *Cluster) (topology.Change, bool) {
+	if len(c.Configuration.Archive.Released) >= topology.MaxReleasedRanges { // A refused change would block every other one.
+		return topology.Change{}, false
+	}
 	archive := p.plan.Find(topology.ArchiveHolder)
 	for index := range p.plan.Assignments {
 		node := &p.plan.Assignments[index]

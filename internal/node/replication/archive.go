@@ -140,7 +140,11 @@ func (p *primary) findArchiveChange(now time.Time) (topology.Change, bool) {
 func (p *primary) addReleasedRanges(change topology.Change) topology.Change {
 	if log := p.node.log; change.Kind == topology.KindDropArchiveHold {
 		end := log.FindSegmentStart(log.FindReleaseLimit(change.Offset))
-		change.Lost = p.getArchiveCoordinator().DescribeGap(p.describeArchiveCluster(), end).Ranges
+		release := p.getArchiveCoordinator().DescribeGap(p.describeArchiveCluster(), end)
+		change.Lost = release.Ranges
+		if release.Offset < end.Offset { // The planner then proposes the remainder.
+			change.Offset = release.Offset
+		}
 	}
 	return change
 }

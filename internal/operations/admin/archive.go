@@ -63,7 +63,7 @@ func (s *Status) MakeArchiveRelease() (topology.Change, error) {
 	case view.Release.Offset == 0:
 		return change, errors.New("the primary knows of no saved record")
 	default:
-		change.Offset, change.Lost = view.Release.Offset, view.Release.Ranges
+		change.Offset, change.Lost, change.ReleaseBasis = view.Release.Offset, view.Release.Ranges, new(view.ReleaseBasis)
 	}
 	return change, nil
 }
@@ -297,6 +297,6 @@ func (p planner) describeArchiveRelease() {
 		}
 	}
 	if view.OmittedLossCount > 0 {
-		p.addNote("%d more lost ranges do not fit into this change; run the command again once the store accepts writes", view.OmittedLossCount)
+		p.addNote("%d more ranges do not fit into this change, and stay held or reported; run the command again", view.OmittedLossCount)
 	}
 }

@@ -73,3 +73,13 @@ func TestArchiveReleaseKeepsTheTimeLimitOfAHold(t *testing.T) {
 	archive.Failure.Fault, archive.HeldBytes = wire.ArchiveUnreachable, 0
 	expectEqual(t, "seconds left for 10 GiB at 40 MiB/s", 256, *cluster.getStatus().FindMember("east-1").HoldSecondsLeft)
 }
+
+func TestArchiveReleaseHasTheBasisOfThePrimary(t *testing.T) {
+	cluster, archive := newArchivedCluster(t, units.GiB)
+	archive.Release.Offset, archive.ReleaseBasis = 10, topology.ReleaseBasis{ForcedTerm: 3, Generation: 2}
+	change, err := cluster.getStatus().MakeArchiveRelease()
+	if err != nil || change.ReleaseBasis == nil {
+		t.Fatalf("MakeArchiveRelease returned %+v and %v, expected a ReleaseBasis", change, err)
+	}
+	expectEqual(t, "ReleaseBasis", archive.ReleaseBasis, *change.ReleaseBasis)
+}

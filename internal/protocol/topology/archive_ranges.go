@@ -19,6 +19,18 @@ type ArchiveRelease struct {
 	Ranges ids.RangeSet `json:"ranges,omitempty"`
 }
 
+// ReleaseBasis identifies the log and the archive that the ranges of a release refer to.
+// An override reuses offsets, and another archive lacks other log.
+type ReleaseBasis struct {
+	ForcedTerm ids.Term  `json:"forced_term,omitempty"`
+	Generation ids.Epoch `json:"generation,omitempty"`
+}
+
+// GetReleaseBasis returns the basis of a release that is computed in c.
+func (c *Configuration) GetReleaseBasis() ReleaseBasis {
+	return ReleaseBasis{ForcedTerm: c.ForcedTerm, Generation: c.Archive.Generation}
+}
+
 // GetRelease returns the releases that the store may have no record of.
 func (a *Archive) GetRelease() ArchiveRelease { return ArchiveRelease{a.StartOffset, a.Released} }
 
@@ -52,6 +64,11 @@ func skipArchive(c *Configuration, change Change) error {
 		return Refuse("the cluster has no archive: archive_url is not set")
 	case change.Kind == KindDropArchiveHold && !c.Policy.Archive.AllowsGap:
 		return Refuse("archive_on_full is refuse, so only an operator may release the archive's hold")
+	case change.ReleaseBasis != nil && change.ReleaseBasis.ForcedTerm != c.ForcedTerm:
+		return Refuse("the release was planned before the override of term %d, so its offsets may name other records; run the command again",
+			c.ForcedTerm)
+	case change.ReleaseBasis != nil && change.ReleaseBasis.Generation != c.Archive.Generation:
+		return Refuse("the release was planned before epoch %d changed archive_url; run the command again", c.Archive.Generation)
 	}
 	if err := c.releaseArchive(change); err != nil {
 		return err

@@ -45,6 +45,18 @@ func TestPendingReleasesAreBounded(t *testing.T) {
 	require.ErrorContains(t, release(MaxReleasedRanges), "repair the store first")
 }
 
+func TestReleaseIsRefusedForAnotherLogOrArchive(t *testing.T) {
+	configuration := &Configuration{Epoch: 5, Term: 4, Policy: Policy{Archive: ArchivePolicy{URL: "s3://bucket"}}}
+	change := Change{Kind: KindSkipArchive, Offset: 20, Lost: makeArchiveRanges(10, 20), ReleaseBasis: new(configuration.GetReleaseBasis())}
+	overridden, replaced := configuration.clone(), configuration.clone()
+	overridden.forceTerm(0)
+	require.ErrorContains(t, skipArchive(overridden, change), "before the override of term 4")
+	replaced.replaceArchive("s3://other")
+	require.ErrorContains(t, skipArchive(replaced, change), "before epoch 6 changed archive_url")
+	configuration.Epoch, configuration.Term = 6, 6
+	require.NoError(t, skipArchive(configuration, change))
+}
+
 func TestOnlyReleasedHolesBeforeTheOffsetAreGaps(t *testing.T) {
 	release := ArchiveRelease{Offset: 30, Ranges: makeArchiveRanges(10, 30, 40, 50)}
 	require.Equal(t, "gaps", release.SelectGaps(makeArchiveRanges(0, 15, 20, 50)), makeArchiveRanges(10, 15, 20, 30))

@@ -161,6 +161,9 @@ type Change struct {
 	// RestoredHidden is the Hidden of a Loss whose records are readable again.
 	RestoredHidden []OffsetRange `json:"restored_hidden,omitempty"`
 
+	// ReleaseBasis, if set, is the only one under which a KindSkipArchive applies.
+	ReleaseBasis *ReleaseBasis `json:"release_basis,omitempty"`
+
 	// Windows and SilentCopies are those of the Baseline.
 	Windows      []BaselineWindow `json:"windows,omitempty"`
 	SilentCopies []SilentCopy     `json:"silent_copies,omitempty"`

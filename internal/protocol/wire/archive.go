@@ -222,9 +222,11 @@ type ArchiveStatus struct {
 	Failure ArchiveFailure `json:"failure,omitzero"`
 	// HasSecondUploader is true if segments were lately found stored by another process.
 	HasSecondUploader bool `json:"has_second_uploader,omitempty"`
-	// Release is what `archive release` would commit now, and OmittedLossCount the number of lost ranges that it has no room for.
+	// Release is what `archive release` would commit now, and OmittedLossCount the number of ranges that it has no room for.
 	Release          topology.ArchiveRelease `json:"release,omitzero"`
 	OmittedLossCount int                     `json:"omitted_loss_count,omitempty"`
+	// ReleaseBasis is that of the configuration in which the primary computed Release.
+	ReleaseBasis topology.ReleaseBasis `json:"release_basis,omitzero"`
 	// IsEndUnknown is true if Release omits the log that is not archived yet, since the primary does not know where that starts.
 	IsEndUnknown bool `json:"end_unknown,omitempty"`
 }
