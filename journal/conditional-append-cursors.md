@@ -34,8 +34,7 @@ The hard part is the bare offset of existing programs. The configuration's `Reus
 
 - If a term starts directly after a checkpoint, the new primary does not know the last record's producer. A client of 14876c23 that continues there, in a reused range, is refused. A later one [sends the term](bugs/bug-pipeline-borrows-a-cursor.md).
 - A term that the witnesses force by themselves marks a range [only if a member of the commit set is silent](bugs/bug-skipped-epochs-reuse-offsets.md). Otherwise it gives up only the records of a separate override, and its primary accepted that override's writers before the change too.
-- The first append of a PostgreSQL writer has no term. It is wrong only if, between its read and that append, an override replaces the end and another writer refills the log to exactly that offset.
-  It is a known issue with a marked test. The fix is to carry the last record's cursor through the view, the remote and embedded pipelines, and the fence.
+- The first append of a PostgreSQL writer [has the cursor of the record that it read](bugs/bug-first-postgres-append-has-no-term.md), unless all WAL was trimmed.
 - The archive does not store the reused range. A bare offset at exactly its end passed after a restore, even if an override had replaced the last record. A restored range now starts at that record.
   No earlier one matters, since a condition is compared only with the end. Storing the range would spare other restores that refusal, but archives of 14876c23 lack it.
 

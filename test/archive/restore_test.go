@@ -131,7 +131,8 @@ func TestRestoredClusterNeedsNothingOfTheLostOne(t *testing.T) {
 	r.run(0, "", "", "init", "topology.toml", "--from-archive", f.url)
 	r.startProcesses()
 	const added = "a\nb\nc\nd\n"
-	r.run(0, "", added, "append")
+	// A PostgreSQL receiver continues with such a cursor, whose record only the archive stores.
+	r.run(0, "", added, "append", "--after", client.Cursor{Offset: kept.Offset, Term: kept.Term}.String())
 	require.Equal(t, "records after an inherited cursor", r.run(0, "", "", "read", "--after", kept.String()), added)
 	for _, cursor := range lostCursors {
 		r.run(1, "did not inherit it", "", "read", "--after", cursor.String())

@@ -13,9 +13,14 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/testenv"
+	"github.com/epochlog/epochlog/internal/postgres/fence"
+	"github.com/epochlog/epochlog/internal/postgres/lineage"
+	"github.com/epochlog/epochlog/internal/postgres/logtest"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
 func TestConditionsAndTheExampleFollowerDetectReusedOffsets(t *testing.T) {
@@ -84,26 +89,44 @@ func TestConditionsAndTheExampleFollowerDetectReusedOffsets(t *testing.T) {
 	expectEqual(t, "the log", c.MustRun("", "read"), "shared\nnew-1\nnew-2\nhttp\na\nb\ntrusted\n")
 }
 
-// The receiver and the fence read the end of the log, and then append at that offset without a term.
+// The receiver and the fence read the end of the log, and may pause before they append there.
 func TestFirstAppendOfAPostgresWriterDetectsAReplacedEnd(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 3, 0), newSite("west", 0, 1))))
-	appendWithNewClient := func(offset client.Offset, record string) error {
+	connect := func() logview.RemoteLog {
 		options, err := client.LoadOptions(c.GetContextPath())
 		c.Must(err)
 		options.LogKind = client.LogKindPostgres
 		writer, err := client.New(options)
 		c.Must(err)
-		defer writer.Close()
-		_, err = writer.AppendAt(c.NewContext(), offset, []byte(record))
-		return err
+		t.Cleanup(func() { writer.Close() })
+		return logview.RemoteLog{Client: writer}
 	}
-	c.Must(appendWithNewClient(0, "shared"))
+	openView := func() *logview.View {
+		view, err := fence.OpenLastSection(c.NewContext(), connect().Client)
+		c.Must(err)
+		return view
+	}
+	appendWAL := func(view *logview.View) error {
+		source := new(pgserver.Server)
+		source.Database, source.History = view.Database, view.History
+		start := lineage.ContinueAt(view, source, view.Last.GetEnd())
+		pipeline, offset := connect().NewPipeline(c.NewContext(), nil, start.StartAfter), start.Offset
+		records, _ := start.Advance(new([]byte), make([]byte, 100))
+		err := pipeline.AppendAt(offset, func(client.Offset, error) {}, records...)
+		return cmp.Or(pipeline.Close(), err)
+	}
+	appendState := func(view *logview.View) error {
+		return view.AppendSourceState(c.NewContext(), connect(), logview.SourceState{})
+	}
+	first := &logview.Cursor{Database: logtest.Database, Next: walformat.Position{Timeline: 1, LSN: 1 << 20}}
+	logtest.WriteWAL(c, connect().Client, first, make([]byte, 100))
 	for _, name := range []string{"east-1", "east-2", "east-3"} {
-		awaitSavedOffset(c, name, 1)
+		awaitSavedOffset(c, name, 2)
 	}
 	c.Must(c.AddPartition(linkemulator.Partition{From: []string{"main"}, To: []string{"east"}}))
-	c.Must(appendWithNewClient(1, "lost"))
+	c.Must(appendState(openView()))
+	staleView := openView()
 	c.Must(c.Kill("main"))
 	clustertest.WaitUntil(t, func() error {
 		if result := c.Run("", "failover", "--allow-data-loss", "--yes", "--wait"); result.Status != 0 {
@@ -111,11 +134,14 @@ func TestFirstAppendOfAPostgresWriterDetectsAReplacedEnd(t *testing.T) {
 		}
 		return nil
 	})
-	c.Must(appendWithNewClient(1, "new"))
+	c.Must(appendWAL(openView()))
+	expectEqual(t, "the end of the refilled log", openView().EndOffset, staleView.EndOffset)
 
-	var failure error
-	if err := appendWithNewClient(2, "follows the lost record"); !errors.Is(err, client.ErrDiverged) {
-		failure = fmt.Errorf("the append returned %w, expected ErrDiverged", cmp.Or(err, errors.New("no error")))
+	for name, appendRecord := range map[string]func(*logview.View) error{"WAL": appendWAL, "a source state": appendState} {
+		if err := appendRecord(staleView); !errors.Is(err, client.ErrDiverged) {
+			t.Errorf("the append of %s after the replaced record returned %v, expected ErrDiverged", name, err)
+		}
 	}
-	knownbug.ExpectFailure(t, "A receiver or fence that pauses across an override can append after a replaced record", "returned no error", failure)
+	c.Must(appendState(openView()))
+	c.Must(appendWAL(openView())) // The last record is now of another term than the section's first, and holds no WAL.
 }

@@ -187,7 +187,7 @@ func LiftFence(ctx context.Context, logClient *client.Client) (State, error) {
 	}
 	if a.Fence.Timeline != 0 {
 		// The condition keeps this from lifting a fence that it has not seen.
-		if _, err := logClient.AppendAt(ctx, a.EndOffset, logview.EncodeMarker(a.Database, logview.KindLift, a.Fence.Timeline)); err != nil {
+		if _, err := logClient.AppendAfter(ctx, a.EndCursor, logview.EncodeMarker(a.Database, logview.KindLift, a.Fence.Timeline)); err != nil {
 			return State{}, fmt.Errorf("lift the fence: %w", err)
 		}
 		a.Fence = logview.Fence{}

@@ -33,7 +33,7 @@ func NewCursor(source *pgserver.Server, lsn walformat.LSN, offset client.Offset)
 // ContinueAt returns the cursor that appends the server's WAL after shared.
 func ContinueAt(a *logview.View, source *pgserver.Server, shared walformat.Position) logview.Cursor {
 	resumed := NewCursor(source, shared.LSN, a.EndOffset)
-	resumed.HasPrefix = true
+	resumed.HasPrefix, resumed.StartAfter = true, a.EndCursor
 	if resumed.Next.Timeline == a.Last.Timeline {
 		resumed.SectionOffset, resumed.IsInSection = a.Last.SectionOffset, shared.LSN%a.SegmentBytes != 0
 	}

@@ -12,6 +12,8 @@ type Cursor struct {
 	// next record.
 	Next   walformat.Position
 	Offset client.Offset
+	// StartAfter is the EndCursor of the view from which the cursor was planned. Advance does not change it.
+	StartAfter client.Cursor
 	// SectionOffset is the start of the section that next continues, if
 	// IsInSection is true.
 	SectionOffset client.Offset

@@ -37,8 +37,10 @@ func (l RemoteLog) NewReader(options client.ReadOptions) RecordReader {
 }
 
 // NewPipeline implements ReceiverLog.
-func (l RemoteLog) NewPipeline(ctx context.Context, _ *poller.Conn) Pipeline {
-	return remotePipeline{l.Client.NewPipeline(ctx)}
+func (l RemoteLog) NewPipeline(ctx context.Context, _ *poller.Conn, last client.Cursor) Pipeline {
+	pipeline := l.Client.NewPipeline(ctx)
+	pipeline.StartAfter(last)
+	return remotePipeline{pipeline}
 }
 
 // DescribePrimary uses a connection of its own, since a receiver's may be waiting for a former primary.
@@ -72,7 +74,8 @@ func (remotePipeline) RunSource(receiveMessage func() error) (err error) {
 // ReceiverLog is what a receiver needs of a log: a client of the cluster, or the primary that it runs in.
 type ReceiverLog interface {
 	LogReader
-	NewPipeline(ctx context.Context, source *poller.Conn) Pipeline
+	// NewPipeline returns a Pipeline whose append at the offset after last fails with client.ErrDiverged if that record was replaced.
+	NewPipeline(ctx context.Context, source *poller.Conn, last client.Cursor) Pipeline
 	// DescribePrimary returns the reply to a wire.ReceiverNodeQuery, which is empty from a node of an earlier release.
 	DescribePrimary(context.Context) (*wire.ReceiverStatus, error)
 }

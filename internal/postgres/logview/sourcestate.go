@@ -89,9 +89,10 @@ func (s *SourceState) AddExceptionName(name string) {
 	}
 }
 
-// AppendSourceState saves state while no receiver streams. It fails with client.ErrConflict if the log has grown since a was opened.
+// AppendSourceState saves state while no receiver streams. It fails with client.ErrConflict if the log has grown since
+// a was opened, and with client.ErrDiverged if its last record was replaced.
 func (a *View) AppendSourceState(ctx context.Context, log ReceiverLog, state SourceState) error {
-	appends := log.NewPipeline(ctx, nil)
+	appends := log.NewPipeline(ctx, nil, a.EndCursor)
 	record := append(EncodeMarker(a.Database, KindSourceState, a.Last.Timeline), state.EncodeJSON()...)
 	err := appends.AppendAt(a.EndOffset, func(client.Offset, error) {}, record)
 	return cmp.Or(appends.Close(), err)

@@ -40,7 +40,9 @@ type View struct {
 	// First is the chunk at FirstOffset, and last is the last one before EndOffset.
 	First, Last            Chunk
 	FirstOffset, EndOffset client.Offset
-	Fence                  Fence
+	// EndCursor identifies the record before EndOffset. It is zero if the view has read no such record.
+	EndCursor client.Cursor
+	Fence     Fence
 	// TailState is the data of the last KindSourceState after last, or empty.
 	TailState string
 	// IsSuffix is true if the archive omits records that the log's primary would have to fetch from another node.
@@ -93,7 +95,7 @@ func (a *View) readEnd(ctx context.Context) (*View, error) {
 	if err != nil {
 		return a, err
 	}
-	a.Last = end.last
+	a.Last, a.EndCursor = end.last, end.endCursor
 	if a.Fence, a.TailState = end.fence, end.state; a.Fence.Timeline < a.Last.Timeline {
 		a.Fence = Fence{} // The receiver moved to a later timeline before the fence was saved.
 	}
@@ -216,7 +218,7 @@ func (a *View) readBackward(ctx context.Context, end client.Offset) (tail, error
 		if !later.isLifted {
 			later.fence, later.isLifted = later.fence.Merge(current.fence), current.isLifted
 		}
-		later.last = current.last
+		later.last, later.endCursor = current.last, cmp.Or(later.endCursor, current.endCursor)
 		if later.state = cmp.Or(later.state, current.state); current.last.Kind.isWAL() {
 			return later, nil
 		}
@@ -233,6 +235,8 @@ type tail struct {
 	state string
 	// isLifted is true if no fence before the range counts.
 	isLifted bool
+	// endCursor identifies the last record of the range, of any kind.
+	endCursor client.Cursor
 }
 
 func (a *View) readTail(ctx context.Context, start, end client.Offset) (tail, error) {
@@ -258,6 +262,7 @@ func (a *View) readTail(ctx context.Context, start, end client.Offset) (tail, er
 			current.data = append(found.last.data[:0], current.data...)
 			found = tail{last: current}
 		}
+		found.endCursor = record.GetCursor()
 	}
 	return found, nil
 }

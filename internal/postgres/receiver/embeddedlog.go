@@ -72,7 +72,9 @@ func (r *embeddedReader) Encode(data *wire.ReadData, _ io.Writer) error {
 		}
 		for offset, content := range batch.Records() {
 			if offset >= data.From && offset < data.To {
-				r.buffered = append(r.buffered, client.Record{Offset: offset, Time: time.Unix(0, batch.UnixNano), Data: bytes.Clone(content)})
+				r.buffered = append(r.buffered, client.Record{
+					Offset: offset, Term: batch.Term, Time: time.Unix(0, batch.UnixNano), Data: bytes.Clone(content),
+				})
 				r.next, r.remainingCount = new(offset+1), r.remainingCount-1
 			}
 		}
@@ -92,6 +94,8 @@ type embeddedPipeline struct {
 	ctx     context.Context //nolint:containedctx // As in client.Pipeline.
 	source  *poller.Conn
 	message wire.Append
+	// start is the condition of the append at its offset.
+	start wire.Condition
 
 	mutex        sync.Mutex
 	pendingCount int
@@ -101,8 +105,11 @@ type embeddedPipeline struct {
 	drained chan struct{}
 }
 
-func (l embeddedLog) NewPipeline(ctx context.Context, source *poller.Conn) logview.Pipeline {
-	return &embeddedPipeline{host: l.Host, ctx: ctx, source: source, message: wire.Append{Producer: ids.NewProducerID(), NotBefore: wire.AnyOffset}}
+func (l embeddedLog) NewPipeline(ctx context.Context, source *poller.Conn, last client.Cursor) logview.Pipeline {
+	return &embeddedPipeline{
+		host: l.Host, ctx: ctx, source: source, start: wire.RequireLast(last),
+		message: wire.Append{Producer: ids.NewProducerID(), NotBefore: wire.AnyOffset},
+	}
 }
 
 // RunSource leaves input in the socket while the pipeline is full.
@@ -136,7 +143,12 @@ func (p *embeddedPipeline) AppendAt(expectedOffset client.Offset, done func(clie
 	p.pendingCount, p.pendingBytes = p.pendingCount+1, p.pendingBytes+byteCount
 	p.mutex.Unlock()
 	if failure == nil {
-		p.message.Sequence, p.message.ExpectedOffset = p.message.Sequence+1, expectedOffset
+		condition := wire.RequireOffset(expectedOffset)
+		if expectedOffset == p.start.ExpectedOffset {
+			condition = p.start
+		}
+		p.message.Sequence++
+		p.message.SetCondition(condition)
 		failure = p.host.StartWALAppend(p.message, records, func(result *wire.AppendResult) {
 			var err error
 			if result.Code != wire.CodeOK {

@@ -96,8 +96,9 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 	defer context.AfterFunc(ctx, func() { hijacked.Conn.Close() })()
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stream{
-		Cursor: start, conn: hijacked.Conn, frontend: hijacked.Frontend, pipeline: r.log.NewPipeline(ctx, getSocket(hijacked.Conn)),
-		reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel, input: source.Host.Input,
+		Cursor: start, conn: hijacked.Conn, frontend: hijacked.Frontend,
+		pipeline: r.log.NewPipeline(ctx, getSocket(hijacked.Conn), start.StartAfter),
+		reports:  r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel, input: source.Host.Input,
 		shared: shared, markers: markers, scanner: walformat.ChangeScanner{Format: source.Format},
 	}
 	// The log's state already has the changes that end in these pages.
