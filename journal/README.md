@@ -436,6 +436,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A server without any proof could continue the log](bugs/bug-unproven-server-attaches.md)
 - [An unreadable gap record was a permanent loss](bugs/bug-unreadable-gap-record.md)
 - [A gap that the store has not recorded was not told from a loss](bugs/bug-unrecorded-gap.md)
+- [A member without a report left with the last copy of another member's window](bugs/bug-unreported-member-leaves-with-last-copy.md)
 - [An upgrade dropped a hold that was in the archive](bugs/bug-upgrade-drops-an-archived-hold.md)
 - [A node that is upgraded on a full volume serves no read (open)](bugs/bug-upgrade-on-a-full-volume-serves-no-read.md)
 - [After the upgrade, a returning site undid an override of 12a52cf](bugs/bug-upgrade-undoes-an-override.md)

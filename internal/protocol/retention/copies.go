@@ -31,6 +31,9 @@ func (p *Plan) DescribeCopy(a *Assignment, epoch ids.Epoch) topology.Copy {
 			described.Held = described.Held.Union(other.Missing)
 		} else if other != a {
 			described.Held = described.Held.Union(other.Held).Union(other.Unconfirmed)
+			if a.Contact == Unknown && !a.IsNew { // Held has only log that is known to exist, and no account shows that of a.
+				described.Held = described.Held.Union(other.ownWindow)
+			}
 		}
 	}
 	described.Held = described.Held.Intersect(described.Ranges)

@@ -83,6 +83,8 @@ type Assignment struct {
 	// Unconfirmed is the log of its own window that it has by a report from before a trim or a shorter window.
 	// It may have lost its disk before that change, so the nodes keep this too while they have the space.
 	Unconfirmed ids.RangeSet
+	// ownWindow is the log that its own window covers, whether or not that is known to exist. It is nil if the member needs a resync.
+	ownWindow ids.RangeSet
 	// IsInArchive is true if the start of its hold was left to the archive.
 	IsInArchive bool
 	// UsesArchive is true if any part of it was.
@@ -193,7 +195,11 @@ func (d *decision) findWindows() {
 		if a := &d.Assignments[index]; a.Member == topology.ArchiveHolder {
 			d.archive = a
 		} else {
-			a.Windows = ListWindows(configuration, configuration.FindMember(a.Member), locate)
+			member := configuration.FindMember(a.Member)
+			a.Windows = ListWindows(configuration, member, locate)
+			if member.History != nil && !isAbandoned(member) {
+				a.ownWindow = everything.SelectFrom(a.Windows[1])
+			}
 		}
 	}
 	if d.archive == nil {
