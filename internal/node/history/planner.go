@@ -399,7 +399,7 @@ func (p *Planner) FillStatus(c *Cluster, status *wire.PrimaryStatus) {
 		assignment := p.plan.Find(s.ID)
 		shown.Copy, shown.IsHeldInArchive = p.plan.DescribeCopy(assignment, c.getEpoch()), assignment.IsInArchive && assignment.End < assignment.Windows[0].Position
 		shown.Copy.Damaged, shown.AwaitedHolders = assignment.Damaged, p.listAwaitedHolders(s)
-		pinnedBytes := p.measurePinnedBytes(s.ID)
+		pinnedBytes := max(p.measurePinnedBytes(s.ID), p.measureKeptBytes(assignment, assignment.AwaitingBaseline, false))
 		if ledger := p.keeper.ledger; pinnedBytes > 0 && ledger != nil { // The windows have moved since the plan.
 			pinnedBytes += measureDistance(ledger.Saved, c.Saved.Position)
 		}

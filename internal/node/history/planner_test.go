@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -234,4 +235,23 @@ func TestArchiveIsChargedWithTheLogThatAStalledReadRetains(t *testing.T) {
 	if heldBytes := term.MeasureArchiveHold(term.Saved); heldBytes != 2500 {
 		t.Errorf("the archive is charged with %d bytes, expected 2500", heldBytes)
 	}
+}
+
+func TestMemberThatNeedsAResyncIsChargedWithLogThatAwaitsTheBaseline(t *testing.T) {
+	term := startTerm(func(c *topology.Configuration) {
+		c.Policy.History = topology.HistoryWindow{Bytes: 1000}
+		c.Members[2].State, c.Members[2].History = topology.StateNeedsResync, &topology.HistoryWindow{UntilTrim: true}
+	})
+	requireCharge := func(keepFrom ids.Point, heldBytes int64) {
+		t.Helper()
+		status := wire.PrimaryStatus{Standbys: make([]wire.StandbyStatus, len(term.Standbys))}
+		term.FillStatus(&term.Cluster, &status)
+		require.Equal(t, "the primary's KeepFrom", term.keeper.limits.KeepFrom, keepFrom.Position)
+		require.Equal(t, "HeldBytes of n3", status.Standbys[1].HeldBytes, heldBytes)
+	}
+	requireCharge(makePoint(700), measureDistance(makePoint(700).Position, makePoint(950).Position))
+
+	term.Configuration.Baseline = term.plan.Baseline
+	term.update()
+	requireCharge(makePoint(1050), 0)
 }

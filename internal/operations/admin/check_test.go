@@ -67,3 +67,15 @@ func TestConnectedStandbyThatNeedsAResyncIsNotToldToConnect(t *testing.T) {
 		expectContains(t, requireFinding(t, cluster.getStatus().Findings, "needs_resync").Message, expected)
 	}
 }
+
+func TestFindingOfAStandbyThatNeedsAResyncAgreesWithItsHeldBytes(t *testing.T) {
+	for heldBytes, expected := range map[int64]string{0: "no log is held for east-1", 512: "512 B is held for east-1 until the witnesses"} {
+		for _, isConnected := range []bool{true, false} {
+			cluster := newFakeCluster(t)
+			cluster.configuration.FindMemberByName("east-1").State = topology.StateNeedsResync
+			view := cluster.getView("east-1")
+			view.Connected, view.HeldBytes = isConnected, heldBytes
+			expectContains(t, requireFinding(t, cluster.getStatus().Findings, "needs_resync").Message, expected)
+		}
+	}
+}

@@ -20,12 +20,12 @@ func (l *findingList) diagnoseMembers(status *Status) {
 		case member.Role == topology.RolePrimary:
 		case member.Connected && member.RejoinObstacle != "":
 			l.add(SeverityWarning, "needs_resync", "epochlog standby resync "+member.Name,
-				"no log is held for %s, and it keeps the log that it has: %s", member.Name, member.RejoinObstacle)
+				"%s, and it keeps the log that it has: %s", describeResyncHold(member), member.RejoinObstacle)
 		case member.Role == topology.RoleNeedsResync && member.Connected:
-			l.add(SeverityWarning, "needs_resync", "", "no log is held for %s; it joins again by itself once a test of its link has passed", member.Name)
+			l.add(SeverityWarning, "needs_resync", "", "%s; it joins again by itself once a test of its link has passed", describeResyncHold(member))
 		case member.Role == topology.RoleNeedsResync:
 			l.add(SeverityWarning, "needs_resync", removeStandbyCommand+member.Name,
-				"no log is held for %s; it joins again once it is connected, or you can retire it", member.Name)
+				"%s; it joins again once it is connected, or you can retire it", describeResyncHold(member))
 		case member.Role == topology.RoleJoining && !member.Reachable && !member.Connected:
 			l.add(gradeHold(member), "joining_unreachable", "epochlog node --config "+member.Name+"/config.toml",
 				"%s joins once it runs at %s%s", member.Name, member.Address, describeHold(member))
@@ -117,6 +117,14 @@ func describeHold(member *MemberStatus) string {
 		clause += ", with " + FormatSeconds(*member.HoldSecondsLeft) + " left before it needs a resync"
 	}
 	return clause
+}
+
+// describeResyncHold returns a clause about the log held for a member that needs a resync, which lasts until the baseline is committed.
+func describeResyncHold(member *MemberStatus) string {
+	if getHeldBytes(member) == 0 {
+		return "no log is held for " + member.Name
+	}
+	return units.FormatBytes(*member.HeldBytes) + " is held for " + member.Name + " until the witnesses have recorded which log its windows cover"
 }
 
 func (l *findingList) diagnoseDisk(status *Status, member *MemberStatus) {

@@ -85,6 +85,9 @@ type Assignment struct {
 	Unconfirmed ids.RangeSet
 	// ownWindow is the log that its own window covers, whether or not that is known to exist. It is nil if the member needs a resync.
 	ownWindow ids.RangeSet
+	// AwaitingBaseline is the part of Missing that the nodes keep for a member that needs a resync,
+	// until the baseline says that its window is owed that log. Its loss would otherwise not be recorded.
+	AwaitingBaseline ids.RangeSet
 	// IsInArchive is true if the start of its hold was left to the archive.
 	IsInArchive bool
 	// UsesArchive is true if any part of it was.
@@ -390,7 +393,8 @@ func (d *decision) findKept() {
 		}
 		held, unconfirmed = held.Union(a.Held), unconfirmed.Union(a.Unconfirmed)
 		if isAbandoned(d.Configuration.FindMember(a.Member)) {
-			held = held.Union(a.Windows.Select(a.Missing).Intersect(d.unrecorded)) // The window's loss would otherwise not be recorded.
+			a.AwaitingBaseline = a.Windows.Select(a.Missing).Intersect(d.unrecorded)
+			held = held.Union(a.AwaitingBaseline)
 		} else if a != d.archive && !a.HasNoHold {
 			claimedFrom = min(claimedFrom, a.End)
 		}
