@@ -90,6 +90,9 @@ has the current figures.
 | [diagnoses-need-evidence](diagnoses-need-evidence.md) | When may `status` name a cause? |
 | [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
 | **Testing and measurement** | |
+| [tests-measure-the-host](tests-measure-the-host.md) | When may a test excuse a delay, and which planted faults does each check catch? |
+| [sweeps-after-the-redesigns](sweeps-after-the-redesigns.md) | What did 16,000 new seeds and the independent testers find in the redesigns? |
+| [where-the-time-goes](where-the-time-goes.md) | How far is each phase of the main job from the hardware's limit, and why? |
 | [ci-runner](ci-runner.md) | How does CI use all cores without starving a cluster, and what bounds its time? |
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
 | [simulator-streams](simulator-streams.md) | How does a seed keep its faults when the code changes? |

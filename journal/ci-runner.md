@@ -59,3 +59,10 @@ Each 0.1 of headroom costs 40 s. The noisy run took 23 minutes with a headroom o
   of the archive's reader waits in a `sync.Once`, which stops the fake clock.
 - A third run, of 23 minutes at a load average of up to 240, failed 5 of 1,206 jobs. Two were faults of tests: a scenario's precondition under one seed, and a race with a backup's marker. Three loaded clusters timed out under the race detector.
   Two of those need a standby to gain on the write rate ([one is traced](bugs/bug-standby-stores-small-segments-slowly.md)), and are exclusive now. That avoids the shortage; it does not make the product faster under it.
+
+## On an idle machine
+
+From a cold build cache, with the Debian packages installed, `00ecd7aa` passed in 763 s and 18,900 CPU seconds: 269 s for the first stage, 469 for the queue and 18 for the exclusive jobs. So contention had inflated the CPU time by about a fifth.
+That run scheduled from the noisy durations, which understate each job's cores, so its `headroom` of 1.5 was about 1.2 by the durations that it measured. Twelve minutes would need about 1.05, with the cores saturated,
+which is the condition under which the loaded clusters failed above. A refused correct commit costs more than two minutes, so the plan has the measured durations and 1.4.
+The goal needs about 2,000 CPU seconds less. The 30 scenario seeds are the largest part, and the package, the linters and the witness's tests under the race detector take about 500 each.
