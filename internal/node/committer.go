@@ -224,8 +224,8 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 
 // distributeCluster passes on the record that the replica of `default` has adopted.
 func (h *Host) distributeCluster(cluster *topology.Cluster) {
-	for log, r := range h.replicas {
-		if log != ids.DefaultLog {
+	for _, r := range h.ListReplicas() {
+		if r.GetLogID() != ids.DefaultLog {
 			r.post(func(time.Time) { r.core.HandleCluster(cluster) })
 		}
 	}

@@ -151,7 +151,7 @@ func (n *testNode) countSessions(matches func(*session) bool) (sessionCount int)
 			if isMatch {
 				sessionCount++
 			}
-		case <-n.lifetime.Done():
+		case <-n.Host.lifetime.Done():
 		}
 	}
 	return sessionCount

@@ -41,8 +41,7 @@ type Host struct {
 	// The replicas share boot and startedAt, from which their stamps count, so each can use any answer of a witness.
 	boot      ids.BootID
 	startedAt time.Time
-	// replicas has one for each log of the store, and never changes.
-	replicas map[ids.LogID]*Replica
+	replicas  replicaTable
 	// incarnations counts the replicas that this process has opened of each log.
 	incarnations map[ids.LogID]ids.Incarnation
 	// logChanges wakes the store's maintenance, which suspends a log that has not changed for idleLogTimeout.
@@ -89,7 +88,6 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		dialer:         &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy},
 		metrics:        newMetrics(),
 		boot:           ids.NewBootID(),
-		replicas:       map[ids.LogID]*Replica{},
 		incarnations:   map[ids.LogID]ids.Incarnation{},
 		logChanges:     make(chan struct{}, 1),
 		idleLogTimeout: defaultIdleLogTimeout,
@@ -124,7 +122,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 	}
 	h.startedAt = clock.Now()
 	for index, log := range logs {
-		h.replicas[log.GetID()] = h.newReplica(log, identities[index], identities[0].ClusterRecord)
+		h.replicas.add(h.newReplica(log, identities[index], identities[0].ClusterRecord))
 	}
 	h.hub = h.newLinkHub()
 	return h, nil
@@ -135,7 +133,7 @@ func (h *Host) newLinkHub() *links.Hub {
 		Lifetime: h.lifetime, Dialer: h.dialer, Pollers: h.pollers, Bandwidth: h.bandwidth, CreditBytes: replication.DefaultCreditBytes, Logger: h.logger,
 		Post: h.post, Start: h.workers.start, CountSentBytes: h.metrics.linkBytes.Add,
 		FindReplica: func(log ids.LogID) *links.Replica {
-			if r := h.replicas[log]; r != nil {
+			if r := h.FindReplica(log); r != nil {
 				return &r.linkEnd
 			}
 			return nil
@@ -179,7 +177,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 	if configuration := h.GetDefaultReplica().GetConfiguration(); configuration != nil {
 		h.listener.SetRevocations(configuration.Revocations) // Before the first handshake.
 	}
-	for _, r := range h.replicas {
+	for _, r := range h.ListReplicas() {
 		state := r.disk.Log.GetState()
 		h.logger.Info("node started", "address", h.process.Address, "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 	}
@@ -209,14 +207,11 @@ func (h *Host) closeStorage() (err error) {
 	if h.writeQueue != nil {
 		err = h.writeQueue.Close()
 	}
-	for _, r := range h.replicas {
+	for _, r := range h.ListReplicas() {
 		r.storeSavedPoint()
 	}
 	return errors.Join(err, h.store.Close())
 }
-
-// GetDefaultReplica returns the replica of the log `default`.
-func (h *Host) GetDefaultReplica() *Replica { return h.replicas[ids.DefaultLog] }
 
 func (h *Host) findReader(log ids.LogID) (*reads.Service, error) {
 	r, refusal := h.findReplica(log)
@@ -226,22 +221,14 @@ func (h *Host) findReader(log ids.LogID) (*reads.Service, error) {
 	return r.reader, nil
 }
 
-// findReplica returns a refusal if the host has no replica of log.
-func (h *Host) findReplica(log ids.LogID) (*Replica, *wire.Error) {
-	if r := h.replicas[log]; r != nil {
-		return r, nil
-	}
-	return nil, wire.CheckLog(log)
-}
-
 func (h *Host) handleControl(from wire.Peer, message *wire.Control) {
-	for _, r := range h.replicas {
+	for _, r := range h.ListReplicas() {
 		r.post(func(now time.Time) { r.core.HandleControl(now, from, message) })
 	}
 }
 
 func (h *Host) handleRejection(by wire.Peer, refusal *wire.Error) {
-	for _, r := range h.replicas {
+	for _, r := range h.ListReplicas() {
 		r.post(func(now time.Time) { r.core.HandleRejection(now, by, refusal) })
 	}
 }

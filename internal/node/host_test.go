@@ -62,7 +62,7 @@ func (h *Host) announceOtherLogs() {
 			continue
 		}
 		announce := &wire.Announce{Nonce: wire.Nonce{Boot: h.boot, Count: uint64(clock.Now().Sub(h.startedAt))}}
-		for log := range ids.LogID(len(h.replicas) - 1) {
+		for log := range ids.LogID(len(h.ListReplicas()) - 1) {
 			configuration := view.Configuration
 			configuration.Log, configuration.Epoch = log+1, view.Epoch+otherEpochOffset
 			announce.Logs = append(announce.Logs, &configuration)
@@ -73,7 +73,7 @@ func (h *Host) announceOtherLogs() {
 
 // selectLog returns n with the replica of log.
 func (n testNode) selectLog(log ids.LogID) *testNode {
-	n.Replica = n.replicas[log]
+	n.Replica = n.FindReplica(log)
 	return &n
 }
 
@@ -192,7 +192,7 @@ func TestEachOpeningOfAReplicaHasItsOwnIncarnation(t *testing.T) {
 
 // hasJournaledLogs reports whether every log has saved records in the journal alone.
 func (h *Host) hasJournaledLogs() bool {
-	for _, r := range h.replicas {
+	for _, r := range h.ListReplicas() {
 		if state := r.GetLog().GetState(); state.Stored.Offset == state.Durable.Offset {
 			return false
 		}

@@ -66,7 +66,7 @@ func (h *Host) runMaintenance() {
 
 func (h *Host) suspendIdleLogs() {
 	uptime := clock.Now().Sub(h.startedAt)
-	for _, r := range h.replicas {
+	for _, r := range h.ListReplicas() {
 		if state := r.disk.Log.GetState(); state.Stored == state.End && uptime-time.Duration(r.changedAt.Load()) >= h.idleLogTimeout {
 			_ = r.disk.Log.Suspend() // An error is final, so Maintain returns it.
 		}

@@ -28,6 +28,9 @@ type Replica struct {
 	linkEnd   links.Replica
 	reader    *reads.Service
 	receivers receiverRegistry
+	// lifetime ends when the replica closes.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
 
 	// Only the committer uses these fields.
 	core *replication.Node
@@ -54,6 +57,7 @@ type Replica struct {
 func (h *Host) newReplica(log *wal.Log, identity replication.Identity, cluster *topology.Cluster) *Replica {
 	process := h.process
 	r := &Replica{host: h, disk: replication.Disk{Log: log, Identities: h.identities, Archive: h.newArchiveAccess(log)}, stopYielding: func() {}}
+	r.lifetime, r.cancel = context.WithCancelCause(h.lifetime)
 	r.core = replication.NewNode(replication.Options{
 		Self:               wire.Endpoint{Name: process.Name, Address: process.Address},
 		Boot:               h.boot,

@@ -35,7 +35,7 @@ func (h *Host) runScrub() {
 		for _, log := range logs {
 			// A node with known damage is not appointed, so damage in old history that is
 			// found before it serves could leave a restarted cluster without a primary.
-			if passAt, hasStarted := nextPassAt[log]; !hasStarted && h.replicas[log.GetID()].isServing() {
+			if passAt, hasStarted := nextPassAt[log]; !hasStarted && h.FindReplica(log.GetID()).isServing() {
 				h.logScrubError(log.RecheckDamage())
 				nextPassAt[log] = time.Now()
 			} else if hasStarted && time.Now().After(passAt) && (due == nil || passAt.Before(nextPassAt[due])) {

@@ -20,7 +20,7 @@ func (h *Host) startTicker() {
 
 func (h *Host) tickReplicas(now time.Time) {
 	h.nextTickAt = now.Add(time.Hour)
-	for _, r := range h.replicas {
+	for _, r := range h.ListReplicas() {
 		if r.nextTickAt.Sub(now) < replication.TickInterval/2 { // The timer has another clock than now.
 			r.startEvent().Tick(now)
 			r.noteLogChanges(now)
