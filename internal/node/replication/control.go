@@ -35,7 +35,7 @@ func (n *Node) handleProbe(now time.Time, from wire.Endpoint, probe *wire.Probe)
 	}
 	if slices.Contains(probe.Logs, n.log.GetID()) {
 		report := wire.LogReport{Log: n.log.GetID(), Report: n.getReport(now), StoredEpoch: n.disk.storedIdentity.getEpoch()}
-		n.sendControl(from, &wire.Control{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Reports: []wire.LogReport{report}}})
+		n.sendControl(from, &wire.Control{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Boot: n.boot, Reports: []wire.LogReport{report}}})
 	}
 }
 
