@@ -187,6 +187,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The scan for damage accepted a batch inside a record](bugs/bug-embedded-batch.md)
 - [A member with an emptied disk counted as an intact copy beside a damaged log](bugs/bug-emptied-disk-replaces-damaged-log.md)
 - [A restarted node took an emptied store for the wrong one](bugs/bug-emptied-store-refused.md)
+- [A member that had stayed empty passed for one that had lost its disk](bugs/bug-empty-account-passes-for-a-lost-disk.md)
 - [`status` advised retiring a node that needed only a current list of witnesses](bugs/bug-empty-node-gets-wrong-advice.md)
 - [An equal checkpoint admitted a diverged copy (partly open)](bugs/bug-equal-checkpoint-admits-copy.md)
 - [An exception ended before the log had its commits](bugs/bug-exception-ends-before-catch-up.md)

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -66,23 +65,6 @@ func TestStoredPlans(t *testing.T) {
 			runStoredPlan(t, encoded, newFlagTracer())
 		})
 	}
-}
-
-// The plan moves to planDirectory with its fix.
-func TestWindowsThatChangeBetweenPowerCutsRecordNoLoss(t *testing.T) {
-	if testing.Short() {
-		t.Skip("short mode is for the race detector")
-	}
-	t.Parallel()
-	encoded, err := os.ReadFile("testdata/open/TestSeeds-27052437.json")
-	require.NoError(t, err)
-	var plan faultPlan
-	require.NoError(t, json.Unmarshal(encoded, &plan))
-	s := newSimulation(plan.Seed, newFlagTracer())
-	if failure := s.catchViolation(func() { s.runPlan(&plan) }); failure != nil {
-		err = failure
-	}
-	knownbug.ExpectFailure(t, "Windows that change between power cuts can be followed by a recorded loss", "is recorded as lost", err)
 }
 
 func TestStoredPlanRunsLikeItsSeed(t *testing.T) {

@@ -26,6 +26,8 @@ type Cluster struct {
 // Standby is the primary's view of another member.
 type Standby struct {
 	*topology.Member
+	// Disk is that of the process that last attached in this term.
+	Disk ids.DiskID
 	// Holding and Ack are its last reports in this term. Holding is nil before the first.
 	Holding *wire.Holding
 	Ack     *wire.Ack
@@ -129,6 +131,10 @@ func (p *Planner) HandleAttached(r *Replica, s *Standby, ages []wire.LogAge) {
 		p.keeper.ages.insert(sample) // Its log is a prefix of the primary's.
 	}
 	for _, earlier := range p.listEarlierCopies(r.Configuration, s.Name) {
+		// A log that was empty on this disk may have stayed so for further epochs, so a later EmptyEpoch proves no loss.
+		if account := p.keeper.ledger.FindAccount(s.Name); len(earlier.Ranges) == 0 && account.WasEmptyOn(s.Disk) {
+			earlier.EmptyEpoch = s.Holding.EmptyEpoch
+		}
 		p.destroyed = p.destroyed.Union(findDestroyedLog(&earlier, s, p.keeper.log.GetState().First))
 	}
 	if p.members[s.ID].missingFrom = 0; s.State == topology.StateJoining || s.Ack.Received.Position == 0 {
@@ -333,6 +339,9 @@ func (p *Planner) describeStandby(c *Cluster, s *Standby) (holder retention.Hold
 		}
 		holder = describeReport(s.Holding, s.GetTail(), end)
 		holder.End = max(holder.End, s.Start.Position)
+		if len(holder.Has) == 0 {
+			holder.EmptyDisk = s.Disk
+		}
 	case p.members[s.ID].isNew:
 		holder.IsUnknown, holder.IsNew, holder.End = true, true, c.Start.Position
 	case account != nil:

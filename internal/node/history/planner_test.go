@@ -255,3 +255,22 @@ func TestMemberThatNeedsAResyncIsChargedWithLogThatAwaitsTheBaseline(t *testing.
 	term.update()
 	requireCharge(makePoint(1050), 0)
 }
+
+func TestHolderThatWasEmptyHasLostLogOnlyWithItsDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		disk ids.DiskID
+		log  fakeLog
+		lost ids.RangeSet
+	}{
+		"same disk":                  {"old", fakeLog{first: 700, end: 1050}, nil},
+		"same disk, empty again":     {"old", fakeLog{}, makeRanges(0, 700)},
+		"other disk that has joined": {"new", fakeLog{first: 1000, end: 1050}, makeRanges(0, 700)},
+	} {
+		term := startTerm(lengthenWindow)
+		*term.keeper.ledger.FindAccount("n3") = wire.Account{Member: 3, Name: "n3", Epoch: 2, EmptyEpoch: 2, EmptyDisk: "old"}
+		term.Standbys[1].Disk = test.disk
+		if term.attach(1, &test.log, 3); !slices.Equal(term.plan.Lost, test.lost) {
+			t.Errorf("%s: %v is lost, expected %v", name, term.plan.Lost, test.lost)
+		}
+	}
+}

@@ -85,7 +85,7 @@ func (n *Node) describeCopy(view *readview.View) topology.Copy {
 
 func (s *standby) describeHistory() history.Standby {
 	return history.Standby{
-		Member: s.member, Holding: s.holding, Ack: &s.ack, AckedAt: s.ackedAt, Start: s.start, IsFinishProposed: s.isFinishProposed,
+		Member: s.member, Disk: s.process.Disk, Holding: s.holding, Ack: &s.ack, AckedAt: s.ackedAt, Start: s.start, IsFinishProposed: s.isFinishProposed,
 		IsAttached: s.attached, IsShippable: s.isShippable(), IsCaughtUp: s.node.primary.isCaughtUp(s), IsAwaited: s.isAwaited,
 		AnsweredUntil: s.node.getStampTime(s.ack.Echo).Add(-2 * maintenanceInterval), // An order lasts for one interval, and its report takes another.
 	}

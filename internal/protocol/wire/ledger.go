@@ -21,6 +21,8 @@ type Account struct {
 	// Epoch is the one that it knew then, and EmptyEpoch is that of its Holding.
 	Epoch      ids.Epoch `json:"epoch,omitempty"`
 	EmptyEpoch ids.Epoch `json:"empty_epoch,omitempty"`
+	// EmptyDisk is its disk if it had no log then.
+	EmptyDisk ids.DiskID `json:"empty_disk,omitempty"`
 	// TrimOffset is that of Epoch.
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// IsUnknown is true for a new member that has not reported. It has been sent no log before End.
@@ -30,6 +32,11 @@ type Account struct {
 	End ids.Position `json:"end"`
 	// Archive is the archive that the holder is, or has shown that it can read.
 	Archive topology.ArchiveID `json:"archive,omitempty"`
+}
+
+// WasEmptyOn reports whether the holder had no log, on disk. a may be nil.
+func (a *Account) WasEmptyOn(disk ids.DiskID) bool {
+	return a != nil && disk != "" && a.EmptyDisk == disk
 }
 
 // DescribeSilentCopy returns what a later report of the member is compared with.
