@@ -54,12 +54,14 @@ func (r *Replica) GetArchiveView() archiver.View {
 	return queryReplica(r, func(time.Time) archiver.View { return r.core.GetArchiveView() })
 }
 
-// ReportArchiveRead implements reads.Replica. The reader learns of a bad object after the configuration holds its log.
-func (r *Replica) ReportArchiveRead(err error) {
+// ReportArchiveRead implements reads.Replica. The reader learns of a bad object once no crash can end the hold of its log.
+func (r *Replica) ReportArchiveRead(err error) (isDurable bool) {
 	r.post(func(now time.Time) { r.core.GetArchiver().HandleRead(now, err) })
-	if _, isUnreadable := errors.AsType[*archive.UnreadableError](err); isUnreadable {
-		r.waitForArchiver(r.host.lifetime, suspectHoldTimeout, (*archiver.Worker).HasUnheldSuspects)
+	if _, isUnreadable := errors.AsType[*archive.UnreadableError](err); !isUnreadable {
+		return true
 	}
+	r.waitForArchiver(r.host.lifetime, suspectHoldTimeout, (*archiver.Worker).HasUnheldSuspects)
+	return queryReplica(r, func(time.Time) bool { return !r.core.HasVolatileArchiveSuspects() })
 }
 
 // VerifyArchive rereads the archive from an offset on, for about duration. A refusal is a *wire.Error.

@@ -18,4 +18,5 @@
 - **Cost of never merging:** with more than 64 scattered held losses in a store that refuses writes, the disks fill until the store is repaired or given up.
   Merging avoided that, but hid later losses, and refused writes are the smaller harm. `archiver.TestManyLossesDoNotKeepAReleaseFromFreeingTheDisks` therefore holds 32 of its 501 ranges, not 251, and now permits no intact object in a release.
 - **Rejected:** `if_epoch` for the plan. The primary commits suspects every 5 s in an outage, so a confirmation would often fail.
-- **Remains:** `Archive.Suspected` is still merged to 32 ranges. A new primary suspects all of it, so a release before its uploader has read those objects names them too.
+- **Later:** `Archive.Suspected` is merged to 32 ranges, and a release by a new primary named the log between them too. The record now says whether it was merged. Such log stays held until it is read, or a disk fills, and no release names it
+  (`archiver.TestReleaseAfterAFailoverNamesNoLogBetweenMergedSuspects`). Naming no suspected log at all was simpler, but would have made the common release free no disk.

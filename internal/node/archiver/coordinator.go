@@ -127,7 +127,11 @@ func NewCoordinator(now time.Time, own *Worker, configuration *topology.Configur
 		extent: own.GetExtent(), penalties: map[ids.MemberID]penalty{},
 	}
 	c.followConfiguration(now, configuration)
-	c.addRecheck(now, configuration.Archive.Suspected)
+	if configuration.Archive.IsSuspectedMerged {
+		c.addMergedRecheck(now, configuration.Archive.Suspected)
+	} else {
+		c.addRecheck(now, configuration.Archive.Suspected)
+	}
 	return c
 }
 

@@ -19,7 +19,7 @@ const (
 // DescribeRelease returns the change of `archive release`. It names only what the archive is known or suspected
 // to lack now, so that a later loss is reported. omittedCount is the number of ranges for which it has no room.
 func (c *Coordinator) DescribeRelease(cluster *Cluster, end ids.Point) (release topology.ArchiveRelease, omittedCount int) {
-	release, omitted := c.describeHeldRelease(cluster, end, c.recheck.Get().Ranges)
+	release, omitted := c.describeHeldRelease(cluster, end, c.recheck.Get().Ranges.Subtract(c.merged))
 	if c.extent == nil {
 		return release, len(omitted)
 	}

@@ -22,6 +22,8 @@ type suspectTracker struct {
 	stalls   map[ids.MemberID]ids.RangeSet
 	// recheck is the log whose reporter is gone, or that the configuration had at the start. It still counts as a copy.
 	recheck *wire.ArchiveRecheck
+	// merged is the part of recheck that may include objects which no read has failed on. No release names it.
+	merged ids.RangeSet
 	// ordered is the part of suspects that names one object each, and held the part that needs no further commit.
 	ordered, held *wire.ArchiveSuspects
 	// archive is that of epoch, whose Suspected was first seen at changedAt.
@@ -42,10 +44,16 @@ func (t *suspectTracker) addRecheck(now time.Time, ranges ids.RangeSet) {
 	}
 }
 
+// addMergedRecheck is addRecheck for ranges that may include the log between suspected objects.
+func (t *suspectTracker) addMergedRecheck(now time.Time, ranges ids.RangeSet) {
+	t.merged = t.merged.Union(ranges.Subtract(t.recheck.Get().Ranges))
+	t.addRecheck(now, ranges)
+}
+
 // InheritSuspects takes the suspected log that no earlier primary has committed from the archive's account, which may be nil.
 func (t *suspectTracker) InheritSuspects(now time.Time, account *wire.Account) {
 	if account != nil && (account.IsUnknown || account.Archive == t.archive.ID) {
-		t.addRecheck(now, account.Damaged)
+		t.addMergedRecheck(now, account.Damaged)
 		t.uncommitted = account.Damaged
 	}
 }
@@ -53,6 +61,7 @@ func (t *suspectTracker) InheritSuspects(now time.Time, account *wire.Account) {
 func (t *suspectTracker) reduceRecheck(remaining ids.RangeSet) {
 	if previous := t.recheck.Get(); !slices.Equal(remaining, previous.Ranges) {
 		t.recheck = &wire.ArchiveRecheck{Ranges: remaining, Round: previous.Round}
+		t.merged = t.merged.Intersect(remaining)
 	}
 }
 
@@ -98,7 +107,7 @@ func (t *suspectTracker) updateSuspects(now time.Time, members []Member, plan *r
 		if !suspect.IsMerged {
 			ordered = append(ordered, suspect)
 		} else if !slices.Contains(previousSuspects, suspect) {
-			t.addRecheck(now, selectMemberLog(plan, ids.NewRangeSet(suspect.Range)))
+			t.addMergedRecheck(now, selectMemberLog(plan, ids.NewRangeSet(suspect.Range)))
 		}
 	}
 	t.ordered = replaceSuspects(t.ordered, ordered)
@@ -150,13 +159,15 @@ func (t *suspectTracker) listUrgentLog(plan *retention.Plan, extent *wire.Archiv
 // findSuspectChange returns the change that makes Archive.Suspected current.
 func (t *suspectTracker) findSuspectChange(now time.Time, plan *retention.Plan, extent *wire.ArchiveExtent) (topology.Change, bool) {
 	urgent := t.listUrgentLog(plan, extent)
-	suspected := coalesceRanges(urgent.Union(selectMemberLog(plan, t.listDoubtfulLog())), topology.MaxArchiveRanges)
+	needed := urgent.Union(selectMemberLog(plan, t.listDoubtfulLog()))
+	suspected := coalesceRanges(needed, topology.MaxArchiveRanges)
 	isCurrent := slices.Equal(suspected, t.archive.Suspected) && slices.Equal(suspected, t.durable)
 	if len(urgent.Subtract(t.durable)) == 0 && (isCurrent || now.Sub(t.changedAt) < suspectCommitInterval) {
 		return topology.Change{}, false
 	}
 	t.durable = t.durable.Intersect(suspected)
-	return topology.Change{Kind: topology.KindSetArchiveSuspects, Ranges: suspected}, true
+	isMerged := len(needed) > len(suspected) || len(t.merged) > 0
+	return topology.Change{Kind: topology.KindSetArchiveSuspects, Ranges: suspected, IsMerged: isMerged}, true
 }
 
 // selectMemberLog returns the part of ranges that a member may have. No other needs a hold.

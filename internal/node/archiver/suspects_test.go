@@ -225,3 +225,33 @@ func TestEveryOneOfManyScatteredFailuresIsHeld(t *testing.T) {
 	f.startTerm()
 	require.Equal(t, "failures without a hold", failed.Subtract(f.DescribeHolder(f.Configuration, nil).Stalled), nil)
 }
+
+func TestReleaseAfterAFailoverNamesNoLogBetweenMergedSuspects(t *testing.T) {
+	for _, failureCount := range []int{topology.MaxArchiveRanges, topology.MaxArchiveRanges + 1} {
+		f, worker := newHoldingFixture(), NewWorker(slog.New(slog.DiscardHandler))
+		var failed ids.RangeSet
+		for index := range failureCount {
+			failed = append(failed, newRanges(100+20*index, 110+20*index)...)
+			worker.suspects <- failed[index]
+		}
+		f.exchangeReports(worker)
+		f.commitDueChange(t, 0)
+		f.startTerm()
+		release, _ := f.DescribeRelease(&f.Cluster, newPoint(1000))
+		require.Equal(t, "named log of intact objects", release.Ranges.Subtract(failed), nil)
+		require.Equal(t, "whether the failures are named", len(release.Ranges) > 0, failureCount <= topology.MaxArchiveRanges)
+		require.Equal(t, "failures without a hold", failed.Subtract(f.DescribeHolder(f.Configuration, nil).Stalled), nil)
+	}
+}
+
+func TestFailedReadIsVolatileUntilItIsStoredOrHeld(t *testing.T) {
+	f, worker := newHoldingFixture(), NewWorker(slog.New(slog.DiscardHandler))
+	worker.suspects <- newRanges(100, 110)[0]
+	require.Equal(t, "queued", worker.HasVolatileSuspects(nil), true)
+	f.exchangeReports(worker)
+	require.Equal(t, "reported", worker.HasVolatileSuspects(nil), true)
+	require.Equal(t, "stored", worker.HasVolatileSuspects(worker.GetReport().Suspects), false)
+	f.commitDueChange(t, 0)
+	f.exchangeReports(worker)
+	require.Equal(t, "held", worker.HasVolatileSuspects(nil), false)
+}

@@ -120,6 +120,12 @@ func (w *Worker) HasUnheldSuspects() bool {
 	return len(w.suspects) > 0 || slices.ContainsFunc(w.report.Suspects.GetList(), func(s wire.ArchiveSuspect) bool { return !w.isHeld(s) })
 }
 
+// HasVolatileSuspects reports whether a crash would forget a failed read. stored, which may be nil, is what the node has stored.
+func (w *Worker) HasVolatileSuspects(stored *wire.ArchiveSuspects) bool {
+	isVolatile := func(s wire.ArchiveSuspect) bool { return !w.isHeld(s) && !slices.Contains(stored.GetList(), s) }
+	return len(w.suspects) > 0 || slices.ContainsFunc(w.report.Suspects.GetList(), isVolatile)
+}
+
 func (w *Worker) isHeld(suspect wire.ArchiveSuspect) bool {
 	return slices.Contains(w.order.Held.GetList(), suspect)
 }

@@ -61,10 +61,12 @@ func (s *Service) explainArchiveFailure(ctx context.Context, archived *archiver.
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	s.replica.ReportArchiveRead(err)
+	isDurable := s.replica.ReportArchiveRead(err)
 	switch unreadable, isUnreadable := errors.AsType[*archive.UnreadableError](err); {
 	case err == nil:
 		return nil
+	case !isDurable: // A retry reads the object again, so no reader acts on a failure that the cluster may forget.
+		return wire.NewError(wire.CodeUnavailable, "the node has yet to store the result of a read of the archive")
 	case !isUnreadable || errors.Is(err, archive.ErrNotFound): // The next attempt lists the store again.
 		return wire.NewError(wire.CodeUnavailable, "cannot read the archive: %v", err)
 	default:

@@ -42,6 +42,8 @@ type testNode struct {
 	view     atomic.Pointer[readview.View]
 	archived archiver.View
 	store    hangingStore
+	// isFailureVolatile stands for a disk that has yet to store a failed read of the archive.
+	isFailureVolatile bool
 }
 
 func startNode(t *testing.T) *testNode {
@@ -76,7 +78,7 @@ func (n *testNode) FetchRecords(context.Context, history.Forward, wire.ReadReque
 
 func (n *testNode) GetArchiveView() archiver.View { return n.archived }
 
-func (n *testNode) ReportArchiveRead(error) {}
+func (n *testNode) ReportArchiveRead(error) bool { return !n.isFailureVolatile }
 
 func (n *testNode) GetBounds(context.Context) (wire.Bounds, error) { return wire.Bounds{}, nil }
 
@@ -229,6 +231,16 @@ func TestStalledReadersKeepNoBudgetFromOthersAndResume(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, checkReaders) // On a busy machine, a thousand readers wait for a processor until their reads of the archive time out.
 		})
+	}
+}
+
+func TestReaderLearnsOfADamagedObjectOnlyOnceThatIsDurable(t *testing.T) {
+	n := startNode(t)
+	failure := &archive.UnreadableError{Cause: archive.ErrDamaged}
+	for isVolatile, expected := range map[bool]wire.Code{true: wire.CodeUnavailable, false: wire.CodeDamaged} {
+		n.isFailureVolatile = isVolatile
+		refusal, _ := errors.AsType[*wire.Error](n.explainArchiveFailure(t.Context(), &n.archived, &readview.View{}, failure))
+		require.Equal(t, "code", refusal.Code, expected)
 	}
 }
 

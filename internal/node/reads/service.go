@@ -50,8 +50,8 @@ type Replica interface {
 	// FetchRecords passes the answer of another member to handle, and nil for each keepalive, until that fails.
 	FetchRecords(ctx context.Context, forward history.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error
 	GetArchiveView() archiver.View
-	// ReportArchiveRead takes the result of a read of the archive, for the node's status.
-	ReportArchiveRead(error)
+	// ReportArchiveRead takes the result of a read of the archive, for the node's status. isDurable is false if a crash would forget a failure.
+	ReportArchiveRead(error) (isDurable bool)
 }
 
 // Metrics counts the reads of a host.

@@ -51,6 +51,11 @@ func (n *Node) runArchiveJobs(now time.Time) {
 	}
 }
 
+// HasVolatileArchiveSuspects reports whether a crash would forget a failed read of the archive.
+func (n *Node) HasVolatileArchiveSuspects() bool {
+	return n.archive.HasVolatileSuspects(n.disk.storedIdentity.ArchiveSuspects)
+}
+
 // GetArchiver returns the worker, which is valid until the next event.
 func (n *Node) GetArchiver() *archiver.Worker { return n.archive }
 

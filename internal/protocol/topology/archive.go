@@ -43,6 +43,8 @@ type Archive struct {
 	ReleaseEpoch ids.Epoch    `json:"release_epoch,omitempty"`
 	// Suspected is log of the members whose objects may be unreadable. A new primary holds it until its uploader has read them.
 	Suspected ids.RangeSet `json:"suspected,omitempty"`
+	// IsSuspectedMerged is true if Suspected may also include log between the suspected objects.
+	IsSuspectedMerged bool `json:"suspected_merged,omitempty"`
 	// Ancestors holds the clusters whose log this one continues at the same URL, oldest first. It is immutable.
 	Ancestors []Ancestor `json:"ancestors,omitempty"`
 	// FormerAncestors holds the Ancestors of an earlier URL. Their cursors stay valid, although their objects are out of reach.

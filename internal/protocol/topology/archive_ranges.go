@@ -103,7 +103,7 @@ func setArchiveSuspects(c *Configuration, change Change) error {
 	if c.Archive.ID == "" {
 		return Refuse("the cluster has no archive with an identity")
 	}
-	c.Archive.Suspected = ids.NewRangeSet(change.Ranges...)
+	c.Archive.Suspected, c.Archive.IsSuspectedMerged = ids.NewRangeSet(change.Ranges...), change.IsMerged
 	return checkArchiveRanges(change.Ranges)
 }
 

@@ -158,6 +158,9 @@ type Change struct {
 	Until      time.Time      `json:"until,omitzero"`
 	Revocation Revocation     `json:"revocation,omitzero"`
 
+	// IsMerged is Archive.IsSuspectedMerged.
+	IsMerged bool `json:"merged,omitempty"`
+
 	// RestoredHidden is the Hidden of a Loss whose records are readable again.
 	RestoredHidden []OffsetRange `json:"restored_hidden,omitempty"`
 
