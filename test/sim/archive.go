@@ -41,31 +41,38 @@ type objectStore struct {
 	// unreachable holds the hosts that are cut off from the store, and maxDelay bounds the wait of a request.
 	unreachable map[*host]bool
 	maxDelay    time.Duration
+	// extendedAt is when it last got a segment for the first time.
+	extendedAt time.Duration
+}
 
+// archivedLog is what the checks know of one log's objects.
+type archivedLog struct {
 	// segments holds the keys that exist, and archived the last batch of each that ever has.
 	segments map[string]archive.Segment
 	archived map[*batch]bool
-	// extendedAt is when it last got a segment for the first time.
-	extendedAt time.Duration
 	// destroyed is the saved log that faults have taken from the store.
 	destroyed ids.RangeSet
 }
 
+func newArchivedLog() archivedLog {
+	return archivedLog{segments: map[string]archive.Segment{}, archived: map[*batch]bool{}}
+}
+
 var archiveFaultActions = []action{
-	{"store outage", func(s *simulation) { s.failStore(errors.New("connection refused"), s.drawFaultDuration()) }},
-	{"full store", func(s *simulation) { s.failStore(archive.ErrFull, s.drawFaultDuration()) }},
-	{"node loses the store", func(s *simulation) {
+	{"store outage", func(s *logSimulation) { s.failStore(errors.New("connection refused"), s.drawFaultDuration()) }},
+	{"full store", func(s *logSimulation) { s.failStore(archive.ErrFull, s.drawFaultDuration()) }},
+	{"node loses the store", func(s *logSimulation) {
 		target := s.drawNode()
 		s.store.unreachable[target] = true
 		s.scheduleUndo(func() { delete(s.store.unreachable, target) })
 	}},
-	{"store denies deletions", func(s *simulation) {
+	{"store denies deletions", func(s *logSimulation) {
 		s.store.deniesDeletes = true
 		s.scheduleUndo(func() { s.store.deniesDeletes = false })
 	}},
-	{"store loses its metadata", (*simulation).deleteMetadata},
-	{"long absence", func(s *simulation) { s.crashHost(s.drawNode(), (*host).cutPower) }},
-	{"release in an outage of the store", (*simulation).releaseInOutage},
+	{"store loses its metadata", (*logSimulation).deleteMetadata},
+	{"long absence", func(s *logSimulation) { s.crashHost(s.drawNode(), (*host).cutPower) }},
+	{"release in an outage of the store", (*logSimulation).releaseInOutage},
 }
 
 // drawArchive adds an archive to the parameters of a seed.
@@ -80,7 +87,7 @@ func (p *parameters) drawArchive(seed uint64) {
 }
 
 func (s *simulation) startStore() {
-	store := &objectStore{unreachable: map[*host]bool{}, segments: map[string]archive.Segment{}, archived: map[*batch]bool{}, maxDelay: s.maxStoreDelay}
+	store := &objectStore{unreachable: map[*host]bool{}, maxDelay: s.maxStoreDelay}
 	store.ReadClock = func() time.Time { return time.Unix(0, 0).Add(s.now) }
 	// Other goroutines call it while the simulation waits, so it only reads.
 	store.Intercept = func(operation, key string) error {
@@ -102,11 +109,11 @@ func (s *simulation) failStore(fault error, duration time.Duration) {
 	s.store.fault, s.store.faultyUntil, s.store.faultMask = fault, s.now+duration, drawElement[uint32](s.random, 0, 0, 3)
 }
 
-func (s *simulation) releaseInOutage() {
+func (s *logSimulation) releaseInOutage() {
 	duration := s.drawFaultDuration()
 	s.failStore(drawElement(s.random, errors.New("connection refused"), archive.ErrFull), 2*duration)
 	s.schedule(duration, func() {
-		if n := s.getPrimaryHost().getNode(); n != nil && n.isPrimary && !s.isHealed {
+		if n := s.getNode(s.getPrimaryHost()); n != nil && n.isPrimary && !s.isHealed {
 			if status, witness := n.getStatus().Primary.Archive, s.drawRunningWitness(); status != nil && witness != nil {
 				s.count("operator released the archive's hold")
 				s.submitChange(witness, makeArchiveRelease(status))
@@ -116,21 +123,21 @@ func (s *simulation) releaseInOutage() {
 }
 
 // deleteMetadata spares the gaps, and a store that would then be empty like an unmounted one.
-func (s *simulation) deleteMetadata() {
+func (s *logSimulation) deleteMetadata() {
 	entries, _ := s.store.List(context.Background(), "", "", 1<<30) // It fails only for a host.
 	for _, entry := range entries {
-		if len(s.store.segments) > 0 && strings.HasSuffix(entry.Key, ".json") && !strings.Contains(entry.Key, "/gaps/") {
+		if len(s.objects.segments) > 0 && strings.HasSuffix(entry.Key, ".json") && !strings.Contains(entry.Key, "/gaps/") {
 			_ = s.store.Delete(context.Background(), entry.Key)
 		}
 	}
 }
 
 // deleteSegments removes the objects that match, and returns how many.
-func (s *simulation) deleteSegments(matches func(archive.Segment) bool) (count int) {
-	for key, segment := range s.store.segments {
+func (s *logSimulation) deleteSegments(matches func(archive.Segment) bool) (count int) {
+	for key, segment := range s.objects.segments {
 		if matches(segment) {
 			_ = s.store.Delete(context.Background(), key) // It fails only for a host.
-			delete(s.store.segments, key)
+			delete(s.objects.segments, key)
 			count++
 		}
 	}
@@ -152,7 +159,7 @@ func (n *nodeShell) startArchiveRequest(request *replication.DiskRequest, decide
 		return s.drawScale(100*time.Microsecond, max(time.Millisecond, s.store.maxDelay))
 	}
 	n.schedule(drawDelay(), func() {
-		if s.store.stalled == n.host || s.store.maxSegmentCount > 0 && len(s.store.segments) >= s.store.maxSegmentCount {
+		if s.store.stalled == n.host || s.store.maxSegmentCount > 0 && len(s.objects.segments) >= s.store.maxSegmentCount {
 			n.startArchiveRequest(request, decidedIn)
 			return
 		}
@@ -185,17 +192,19 @@ func (n *nodeShell) startArchiveTransfer(started replication.Transfer, sink *tra
 	})
 }
 
+func (s *logSimulation) getArchivePrefix() string { return fmt.Sprintf("%s/log-%d", clusterID, s.id) }
+
 // checkStore examines what the request of n has added and deleted.
-func (s *simulation) checkStore(n *nodeShell, decidedIn ids.Epoch) {
-	entries, _ := s.store.List(context.Background(), string(clusterID)+"/log-0/segments", "", 1<<30) // It fails only for a host.
-	previous := s.store.segments
-	s.store.segments = map[string]archive.Segment{}
+func (s *logSimulation) checkStore(n *nodeShell, decidedIn ids.Epoch) {
+	entries, _ := s.store.List(context.Background(), s.getArchivePrefix()+"/segments", "", 1<<30) // It fails only for a host.
+	previous := s.objects.segments
+	s.objects.segments = map[string]archive.Segment{}
 	for _, entry := range entries {
 		segment, isKnown := previous[entry.Key]
 		if delete(previous, entry.Key); !isKnown {
 			segment = s.checkNewSegment(n, entry)
 		}
-		s.store.segments[entry.Key] = segment
+		s.objects.segments[entry.Key] = segment
 	}
 	for _, key := range slices.Sorted(maps.Keys(previous)) {
 		deleted := previous[key]
@@ -204,7 +213,7 @@ func (s *simulation) checkStore(n *nodeShell, decidedIn ids.Epoch) {
 		}
 		s.count("archived segment expired")
 		for _, member := range s.getNewest().Members {
-			if durable := s.getMemberHost(member.ID).disk.durable; s.isProtected(&member) && len(s.timelines) == 1 && durable != nil && durable.End().Position < deleted.End.Position {
+			if durable := s.getDisk(s.getMemberHost(member.ID)).durable; s.isProtected(&member) && len(s.timelines) == 1 && durable != nil && durable.End().Position < deleted.End.Position {
 				s.fail(checkArchive, "%s expired %s, but %s has flushed only up to %+v", n.boot, path.Base(deleted.Key), member.Name, durable.End())
 			}
 		}
@@ -212,13 +221,13 @@ func (s *simulation) checkStore(n *nodeShell, decidedIn ids.Epoch) {
 }
 
 // checkNewSegment requires saved log, which follows its predecessor if the uploader has that.
-func (s *simulation) checkNewSegment(n *nodeShell, entry archive.Entry) archive.Segment {
-	segment, err := archive.ParseSegment(string(clusterID)+"/log-0", entry)
+func (s *logSimulation) checkNewSegment(n *nodeShell, entry archive.Entry) archive.Segment {
+	segment, err := archive.ParseSegment(s.getArchivePrefix(), entry)
 	last := s.batches[batchKey{segment.End.Position, segment.Checksum}]
 	if err != nil || last == nil || last.Term != segment.Term || !s.isSaved(last) {
 		s.fail(checkArchive, "%s archived %s, which is not saved log (%v)", n.boot, entry.Key, err)
 	}
-	if before := last.findPrefix(segment.Start.Position); before != nil && !s.store.archived[before] {
+	if before := last.findPrefix(segment.Start.Position); before != nil && !s.objects.archived[before] {
 		_, isLocal := ids.NewRangeSet(n.log.ListIntactRanges(segment.End.Position)...).Find(segment.Start.Position - 1)
 		if s.count("archive has a gap"); isLocal && segment.Start.Offset > s.findHighestStartOffset() {
 			s.fail(checkArchive, "%s archived the log from %+v without the segment before it", n.boot, segment.Start)
@@ -227,15 +236,15 @@ func (s *simulation) checkNewSegment(n *nodeShell, entry archive.Entry) archive.
 	if s.count("segment was archived"); n.configuration.Term != s.getNewest().Term {
 		s.count("uploader of an earlier term archived a segment")
 	}
-	if !s.store.archived[last] {
-		s.store.archived[last], s.store.extendedAt = true, s.now
+	if !s.objects.archived[last] {
+		s.objects.archived[last], s.store.extendedAt = true, s.now
 	}
 	return segment
 }
 
 // isArchived reports whether an object has b now.
-func (s *simulation) isArchived(b *batch) bool {
-	for _, segment := range s.store.segments {
+func (s *logSimulation) isArchived(b *batch) bool {
+	for _, segment := range s.objects.segments {
 		if segment.GetRange().Contains(b.Start.Position) && s.batches[batchKey{segment.End.Position, segment.Checksum}].findPrefix(b.End().Position) == b {
 			return true
 		}
@@ -243,7 +252,7 @@ func (s *simulation) isArchived(b *batch) bool {
 	return false
 }
 
-func (s *simulation) findHighestStartOffset() (highest ids.Offset) {
+func (s *logSimulation) findHighestStartOffset() (highest ids.Offset) {
 	for _, e := range s.epochs {
 		highest = max(highest, e.configuration.Archive.StartOffset)
 	}
@@ -254,20 +263,20 @@ func (s *simulation) findHighestStartOffset() (highest ids.Offset) {
 func (n *nodeShell) checkArchiveHold(last *batch) {
 	s := n.sim
 	// Nobody can archive a segment whose only copy is damaged.
-	isUnreadable := n.host.hasFlippedBit() && slices.ContainsFunc(n.host.disk.flips, func(flip bitFlip) bool {
+	isUnreadable := n.replica.hasFlippedBit() && slices.ContainsFunc(n.getDisk().flips, func(flip bitFlip) bool {
 		_, isGone := s.selectGone(s.findSegmentRange(flip.path), s.getNewest()).Find(last.getEnd().Position - 1)
 		return isGone
 	})
-	if s.policy.Archive.URL != "" && !s.store.archived[last] && !isUnreadable && last.getEnd().Offset > s.findHighestStartOffset() {
+	if s.policy.Archive.URL != "" && !s.objects.archived[last] && !isUnreadable && last.getEnd().Offset > s.findHighestStartOffset() {
 		s.fail(checkArchive, "%s released log up to %+v, which is not archived", n.boot, last.End())
 	}
 }
 
 // isHeldInArchive reports whether the archive has the log from durable up to last.
-func (s *simulation) isHeldInArchive(durable ids.Position, last *batch) bool {
+func (s *logSimulation) isHeldInArchive(durable ids.Position, last *batch) bool {
 	for last.getEnd().Position > durable {
 		var covering *archive.Segment
-		for _, segment := range s.store.segments {
+		for _, segment := range s.objects.segments {
 			if segment.End == last.End() && segment.Checksum == last.Checksum {
 				covering = new(segment)
 			}
@@ -282,8 +291,8 @@ func (s *simulation) isHeldInArchive(durable ids.Position, last *batch) bool {
 }
 
 // releaseArchiveHold follows the runbook for log that the archive needs and no node has any more.
-func (s *simulation) releaseArchiveHold() {
-	n := s.getPrimaryHost().getNode()
+func (s *logSimulation) releaseArchiveHold() {
+	n := s.getNode(s.getPrimaryHost())
 	if n == nil || !n.isPrimary || s.policy.Archive.URL == "" {
 		return
 	}
@@ -298,7 +307,7 @@ func (s *simulation) releaseArchiveHold() {
 }
 
 // recordUnnamedRelease permits the loss of the unarchived log before a release whose ranges do not reach its offset.
-func (s *simulation) recordUnnamedRelease(previous *topology.View, change topology.Change) {
+func (s *logSimulation) recordUnnamedRelease(previous *topology.View, change topology.Change) {
 	isRelease := change.Kind == topology.KindSkipArchive || change.Kind == topology.KindDropArchiveHold
 	if !isRelease || change.Lost.GetEnd().Offset >= change.Offset {
 		return
@@ -319,12 +328,12 @@ func makeArchiveRelease(status *wire.ArchiveStatus) topology.Change {
 }
 
 // findUnfinishedArchiveWork requires that a reader without a cluster gets the saved log, to its last record.
-func (s *simulation) findUnfinishedArchiveWork() string {
+func (s *logSimulation) findUnfinishedArchiveWork() string {
 	if s.policy.Archive.URL == "" {
 		return ""
 	}
 	ctx, t := context.Background(), s.getNewestTimeline()
-	if t.getSavedOffset() == 0 || len(s.store.segments) == 0 && s.findHighestStartOffset() >= t.getSavedOffset() {
+	if t.getSavedOffset() == 0 || len(s.objects.segments) == 0 && s.findHighestStartOffset() >= t.getSavedOffset() {
 		s.submitProbeCall() // An override or the operator has given up every record, and only a record ends a segment.
 	}
 	snapshot, err := archive.ReadSnapshot(ctx, &s.store.MemoryStore, clusterID)
@@ -364,7 +373,7 @@ func (s *simulation) findUnfinishedArchiveWork() string {
 	return ""
 }
 
-func (s *simulation) checkArchivedRun(t *timeline, snapshot *archive.Snapshot, run ids.Range) {
+func (s *logSimulation) checkArchivedRun(t *timeline, snapshot *archive.Snapshot, run ids.Range) {
 	reader := snapshot.NewReader(context.Background(), run.First.Offset, run.End.Offset, nil)
 	defer reader.Close()
 	for next := run.First.Offset; next < run.End.Offset; {
@@ -376,7 +385,7 @@ func (s *simulation) checkArchivedRun(t *timeline, snapshot *archive.Snapshot, r
 	}
 }
 
-func (s *simulation) checkArchivedBatches(t *timeline, batches []byte) (end ids.Offset) {
+func (s *logSimulation) checkArchivedBatches(t *timeline, batches []byte) (end ids.Offset) {
 	for read := range record.CheckedBatches(batches) {
 		if known := s.batches[batchKey{read.End().Position, read.Checksum}]; known == nil || !t.contains(known) || !bytes.Equal(known.Bytes, read.Bytes) {
 			s.fail(checkArchive, "the archive's batch at %+v is not in the saved log", read.Start)

@@ -24,7 +24,7 @@ func (c *scenario) setOwnWindow(h *host, window string) {
 
 // findObject returns the archived segment that has position.
 func (c *scenario) findObject(position ids.Position) (found archive.Segment) {
-	for _, segment := range c.store.segments {
+	for _, segment := range c.objects.segments {
 		if segment.GetRange().Contains(position) {
 			found = segment
 		}
@@ -71,7 +71,7 @@ func TestLastCopyIsHeldOnceAReadOfItsObjectHasFailed(t *testing.T) {
 				c.setOwnWindow(c.n6, "default")
 				c.waitFor("n6 has released the segment", func() bool { return c.n6.getNode().first >= segment.End.Position })
 				copyCount := 0
-				for _, stored := range c.store.segments {
+				for _, stored := range c.objects.segments {
 					if stored.End == segment.End {
 						copyCount++
 					}
@@ -250,10 +250,10 @@ func TestLossOfAnObjectBeforeTheStartOffsetIsRecorded(t *testing.T) {
 		segment := c.archiveOlderLog()
 		c.setOwnWindow(c.n6, "default")
 		c.waitFor("the nodes have released the segment", func() bool { return c.haveRunningNodesReleased(segment.End.Position) })
-		c.store.destroyed = ids.RangeSet{segment.GetRange()}
+		c.objects.destroyed = ids.RangeSet{segment.GetRange()}
 		c.flipObjectBit(segment.Key)
 		c.requireFailedRead(c.n1, segment)
-		c.ledger.gone = c.ledger.gone.Union(c.store.destroyed) // The ledger does not see a flipped bit in an object.
+		c.ledger.gone = c.ledger.gone.Union(c.objects.destroyed) // The ledger does not see a flipped bit in an object.
 		c.waitFor("the loss is recorded", func() bool { return len(c.getNewest().Losses) > 0 })
 		lost := c.getNewest().GetLostRanges()
 		c.require(slices.Equal(lost, ids.RangeSet{segment.GetRange()}), "%+v is recorded as lost, expected %+v", lost, segment.GetRange())
@@ -275,7 +275,7 @@ func TestLastCopyOfABadObjectBeforeTheStartOffsetIsHeld(t *testing.T) {
 		c.requireFailedRead(c.sync1, segment)
 		c.waitFor("n6 has released the segment", func() bool { return c.n6.getNode().first >= segment.End.Position })
 		isReplacement := func(stored archive.Segment) bool { return stored.End == segment.End && stored.CopyNumber > 0 }
-		c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.store.segments)), isReplacement), "the damaged object has not been replaced")
+		c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.objects.segments)), isReplacement), "the damaged object has not been replaced")
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
 	})
 }
@@ -289,7 +289,7 @@ func TestSecondLossOfAReleasedObjectIsRecorded(t *testing.T) {
 				c.waitFor("the nodes have released the segment", func() bool { return c.haveRunningNodesReleased(segment.End.Position) })
 				damaged := ids.RangeSet{segment.GetRange()}
 				loseObject := func() {
-					c.store.destroyed = damaged
+					c.objects.destroyed = damaged
 					c.flipObjectBit(segment.Key)
 					c.requireFailedRead(c.n1, segment)
 					c.ledger.gone = c.ledger.gone.Union(damaged) // The ledger does not see a flipped bit in an object.

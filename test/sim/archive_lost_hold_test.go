@@ -40,7 +40,7 @@ func (c *scenario) checkReplacementBeforeRelease(segment archive.Segment) error 
 	c.writeHistory(512 << 10)
 	c.waitFor("n6 has released the segment", func() bool { return c.n6.getNode().first >= segment.End.Position })
 	isReplacement := func(stored archive.Segment) bool { return stored.End == segment.End && stored.CopyNumber > 0 }
-	if !slices.ContainsFunc(slices.Collect(maps.Values(c.store.segments)), isReplacement) {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(c.objects.segments)), isReplacement) {
 		return fmt.Errorf("n6 has released the last intact copy of offsets %d to %d, expected a replacement of the damaged object first", segment.Start.Offset, segment.End.Offset)
 	}
 	return nil
@@ -90,7 +90,7 @@ func TestOverrideKeepsADamagedSegmentThatIsNotArchived(t *testing.T) {
 		c.writeHistory(48 << 10)
 		c.runFor(2 * time.Second)
 		applyToEach(selectElements(c.listHosts(kindNode), func(h *host) bool { return h != c.n4 }), (*host).cutPower)
-		c.n4.flipBit(c.n4.disk.listSegmentFiles()[0], 8*100)
+		c.n4.flipBit(c.getDisk(c.n4).listSegmentFiles()[0], 8*100)
 		n := c.n4.getNode()
 		n.runStep(n.scrubLog)
 		c.runFor(5 * time.Second)
@@ -119,7 +119,7 @@ func (c *scenario) damageUnarchivedSegment(survivor *host) (damaged ids.Position
 	c.runFor(2 * time.Second)
 	stopped = selectElements(c.listHosts(kindNode), func(h *host) bool { return h != survivor })
 	applyToEach(stopped, (*host).cutPower)
-	path, n := survivor.disk.listSegmentFiles()[0], survivor.getNode()
+	path, n := c.getDisk(survivor).listSegmentFiles()[0], survivor.getNode()
 	damaged = c.findSegmentRange(path).GetFirst().Position
 	survivor.flipBit(path, 8*100)
 	n.runStep(n.scrubLog)

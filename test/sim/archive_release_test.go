@@ -129,8 +129,8 @@ func TestReleaseNamesTheSuspectedLogWhoseHoldItEnds(t *testing.T) {
 		release := makeArchiveRelease(c.getArchiveStatus())
 		unnamed := ids.NewRangeSet(segment.GetRange()).Subtract(release.Lost)
 		c.require(len(unnamed) == 0, "the release names %+v, expected %+v too", release.Lost, unnamed)
-		c.store.destroyed = ids.RangeSet{segment.GetRange()}
-		c.ledger.gone = c.ledger.gone.Union(c.store.destroyed) // The ledger does not see a flipped bit in an object.
+		c.objects.destroyed = ids.RangeSet{segment.GetRange()}
+		c.ledger.gone = c.ledger.gone.Union(c.objects.destroyed) // The ledger does not see a flipped bit in an object.
 		c.commitChange(release)
 		c.waitFor("n6 has released the segment", func() bool { return c.n6.getNode().first >= segment.End.Position })
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
@@ -145,7 +145,7 @@ func TestArchiveOnFullAcceptsNoLossOfAnOlderObject(t *testing.T) {
 		segment := c.findObject(16 << 10)
 		c.waitFor("the nodes have released the segment", func() bool { return c.haveRunningNodesReleased(segment.End.Position) })
 		c.deleteSegments(func(stored archive.Segment) bool { return stored.Key == segment.Key })
-		c.store.destroyed = ids.RangeSet{segment.GetRange()}
+		c.objects.destroyed = ids.RangeSet{segment.GetRange()}
 		isReported := func() bool {
 			return slices.Equal(c.getArchiveStatus().Extent.Missing, ids.RangeSet{segment.GetRange()})
 		}
@@ -221,7 +221,7 @@ func TestReleaseOfManyHeldRangesIsRepeatedAndNamesNoIntactObject(t *testing.T) {
 			runScenario(t, func(p *parameters) { useArchiveForever(p); p.policy.Archive.AllowsGap = isAutomatic }, func(c *scenario) {
 				const lostCount = topology.MaxArchiveRanges + 4
 				c.setOwnWindow(c.n6, "until_trim")
-				for len(c.store.segments) <= 2*lostCount {
+				for len(c.objects.segments) <= 2*lostCount {
 					c.writeHistory(64 << 10)
 				}
 				c.writeHistory(256 << 10)
@@ -235,7 +235,7 @@ func TestReleaseOfManyHeldRangesIsRepeatedAndNamesNoIntactObject(t *testing.T) {
 				}
 				c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
 				c.deleteSegments(func(stored archive.Segment) bool { return slices.Contains(lost, stored.GetRange()) })
-				c.store.destroyed = lost
+				c.objects.destroyed = lost
 				c.waitFor("the deleted objects are missing", func() bool { return slices.Equal(c.getArchiveStatus().Extent.Missing, lost) })
 				c.setOwnWindow(c.n6, "default")
 				c.runFor(time.Second)

@@ -22,7 +22,7 @@ func (c *scenario) restartEveryNode() {
 func (c *scenario) requireReplacementBeforeRelease(segment archive.Segment) {
 	c.waitFor("n6 has released the segment", func() bool { return c.n6.getNode().first >= segment.End.Position })
 	isReplacement := func(stored archive.Segment) bool { return stored.End == segment.End && stored.CopyNumber > 0 }
-	c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.store.segments)), isReplacement), "n6 has released the segment before its damaged object was replaced")
+	c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.objects.segments)), isReplacement), "n6 has released the segment before its damaged object was replaced")
 }
 
 func giveWindowOf512KiB(p *parameters) {

@@ -170,9 +170,9 @@ func TestTwoUploadersAtOnceAreHarmlessAndReported(t *testing.T) {
 		c.maxRecordBytes, c.store.stalled = 2000, first
 		c.saveBytes(256 << 10)
 		c.stopLoad()
-		c.store.maxSegmentCount = len(c.store.segments) + 1 // The successor stalls after its first request.
+		c.store.maxSegmentCount = len(c.objects.segments) + 1 // The successor stalls after its first request.
 		heal := c.partitionHosts([]*host{first}, c.listOthers(first))
-		c.waitFor("another node uploads", func() bool { return len(c.store.segments) >= c.store.maxSegmentCount })
+		c.waitFor("another node uploads", func() bool { return len(c.objects.segments) >= c.store.maxSegmentCount })
 		c.store.stalled, c.store.maxSegmentCount = c.getUploader(), 0
 		c.runFor(time.Second)
 		c.store.stalled = nil
@@ -236,7 +236,7 @@ func TestDeposedPrimaryGivesTheArchiveNoSecondIdentity(t *testing.T) {
 		heal := c.partitionHosts([]*host{c.n1}, others)
 		c.waitForNewTerm()
 		setStoreReachable(true, others...)
-		c.waitFor("a segment is archived", func() bool { return len(c.store.segments) > 0 })
+		c.waitFor("a segment is archived", func() bool { return len(c.objects.segments) > 0 })
 		setStoreReachable(false, others...)
 		c.deleteMetadata()
 		setStoreReachable(true, c.n1)
@@ -282,7 +282,7 @@ func TestLostSegmentKeepsNoOtherOutOfTheArchive(t *testing.T) {
 	runScenario(t, func(p *parameters) { useArchiveWithRoom(p); p.policy.Archive.Age = 0 }, func(c *scenario) {
 		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
 		c.writeHistory(256 << 10)
-		paths := c.n1.disk.listSegmentFiles()
+		paths := c.getDisk(c.n1).listSegmentFiles()
 		path := paths[len(paths)/2]
 		lost := c.findSegmentRange(path)[0]
 		for _, h := range c.listHosts(kindNode) {

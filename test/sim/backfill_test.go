@@ -103,8 +103,8 @@ func TestBackfillSurvivesItsSourcesAndThePrimary(t *testing.T) {
 		},
 		"removed sources": func(c *scenario) { c.removeStandby(c.n4); c.removeStandby(c.n5) },
 		"damaged sources": func(c *scenario) {
-			c.n4.flipBit(c.n4.disk.listSegmentFiles()[1], 800)
-			c.n5.flipBit(c.n5.disk.listSegmentFiles()[1], 800)
+			c.n4.flipBit(c.getDisk(c.n4).listSegmentFiles()[1], 800)
+			c.n5.flipBit(c.getDisk(c.n5).listSegmentFiles()[1], 800)
 		},
 		"forged segments": func(c *scenario) {
 			c.forgedSegmentRate = 0.2
@@ -159,7 +159,7 @@ func TestCatchUpSurvivesItsSourceAndThePrimary(t *testing.T) {
 			c.schedule(25*time.Second, c.partitionHosts([]*host{c.n5}, []*host{c.n4}))
 		},
 		"damaged source": func(c *scenario) {
-			files := c.n4.disk.listSegmentFiles()
+			files := c.getDisk(c.n4).listSegmentFiles()
 			c.n4.flipBit(files[len(files)-3], 800)
 		},
 		"failover": func(c *scenario) { c.n1.killProcess(); c.waitForNewTerm() },
@@ -181,9 +181,9 @@ func TestCatchUpSurvivesItsSourceAndThePrimary(t *testing.T) {
 func TestGapThatAMemberCanFillIsFetchedInOrder(t *testing.T) {
 	runScenario(t, keepOnlyHeldLog, func(c *scenario) {
 		incomplete, _ := c.replaceCommitSet()
-		end := c.n6.disk.durable.End().Position
+		end := c.getDisk(c.n6).durable.End().Position
 		c.n6.startProcess()
-		c.waitFor("n6 has fetched log that the primary lacks", func() bool { return c.n6.disk.durable.End().Position > end })
+		c.waitFor("n6 has fetched log that the primary lacks", func() bool { return c.getDisk(c.n6).durable.End().Position > end })
 		c.require(c.n6.getNode().first <= end && incomplete[0].getNode().first > end, "n6 has skipped the gap, or the primary has filled it")
 		c.waitForCatchUp(c.n6)
 		c.requireCount("log was detached", 0)
@@ -239,7 +239,7 @@ func TestLastCopySurvivesAResyncAndGoesToAReplacement(t *testing.T) {
 
 // requireRecord reads one record from the node's own disk.
 func (c *scenario) requireRecord(h *host, offset ids.Offset) {
-	r := &reader{sim: c.simulation, node: h.getNode(), next: offset, buffer: make([]byte, 1<<20)}
+	r := &reader{sim: c.logSimulation, node: h.getNode(), next: offset, buffer: make([]byte, 1<<20)}
 	view := r.node.core.GetReadView(r.node.readClock())
 	var refusal *wire.Error
 	r.cursor, refusal = reads.NewCursor(r.node.log, &view, wire.ReadRequest{From: &offset, Count: 1})
@@ -272,7 +272,7 @@ func TestIncompletePrimaryBackfillsForAPausedStandby(t *testing.T) {
 		c.waitFor("n7 is active", func() bool { return isActive(c.findMember(added)) })
 		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover, Name: added.Name})
 		c.waitForNewTerm()
-		end := c.n6.disk.durable.End().Position
+		end := c.getDisk(c.n6).durable.End().Position
 		c.n6.startProcess()
 		c.runFor(500 * time.Millisecond)
 		c.require(c.getPrimaryHost() == added && added.getNode().first > end, "n7 does not lead, or has the log that n6 lacks")

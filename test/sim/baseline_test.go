@@ -75,7 +75,7 @@ func TestLossIsRecordedForAWindowThatItsOnlyHolderNeverKnew(t *testing.T) {
 // The restarted primary first knows of no saved log, and passes on the accounts that it has inherited.
 func TestAccountOfASilentMemberSurvivesRestartsOfThePrimary(t *testing.T) {
 	runScenario(t, func(p *parameters) { p.policy.History.Bytes, p.stateStorageInterval = 64<<10, time.Hour }, func(c *scenario) {
-		first := c.n6.disk.stored[0].First
+		first := c.getDisk(c.n6).stored[0].First
 		c.n6.killProcess()
 		c.writeHistory(256 << 10)
 		c.setPolicy("history_bytes", "16MiB")

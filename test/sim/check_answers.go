@@ -13,26 +13,27 @@ func (n *nodeShell) selectKept(set ids.RangeSet) (kept ids.RangeSet) {
 		if findMemberAt(n.configuration, h) == nil {
 			continue
 		}
-		exempt := h.getUnknownTo(n.host).Union(s.ledger.gone)
-		if n.configuration.Epoch >= h.admittedIn { // It must expect that h has brought log along.
-			exempt = exempt.Subtract(h.admitted)
+		exempt := s.getReplica(h).getUnknownTo(n.host).Union(s.ledger.gone)
+		if n.configuration.Epoch >= s.getReplica(h).admittedIn { // It must expect that h has brought log along.
+			exempt = exempt.Subtract(s.getReplica(h).admitted)
 		}
 		kept = kept.Union(set.Intersect(s.getCopy(h)).Subtract(exempt))
 	}
 	return s.selectFollowed(kept)
 }
 
-// getUnknownTo returns the log of h of which observer need not have heard yet.
-func (h *host) getUnknownTo(observer *host) ids.RangeSet {
-	since, primary := h.sim.now-minReachableAge, h.sim.getPrimaryHost().getNode()
-	if h.isReachableSince(since) && observer.isReachableSince(since) && h.admittedAt < since && primary != nil && primary.isPrimary {
+// getUnknownTo returns the log of r of which observer need not have heard yet.
+func (r *replica) getUnknownTo(observer *host) ids.RangeSet {
+	s := r.sim
+	since, primary := s.now-minReachableAge, s.getNode(s.getPrimaryHost())
+	if r.isReachableSince(since) && s.getReplica(observer).isReachableSince(since) && r.admittedAt < since && primary != nil && primary.isPrimary {
 		return nil
 	}
-	return h.unreported
+	return r.unreported
 }
 
 // findRecordRange returns the saved batch that holds offset.
-func (s *simulation) findRecordRange(offset ids.Offset) ids.RangeSet {
+func (s *logSimulation) findRecordRange(offset ids.Offset) ids.RangeSet {
 	b := s.findRecords(ids.NewSuffix(ids.Point{Offset: offset}))
 	if b == nil {
 		return nil

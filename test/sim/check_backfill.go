@@ -23,7 +23,7 @@ func (n *nodeShell) observeStoredLog(state wal.State) {
 		return
 	}
 	n.stored = slices.Concat(detached, []ids.Range{{First: state.First, End: state.End}})
-	n.host.disk.detached = detached
+	n.getDisk().detached = detached
 	if previous[last].End.Position == 0 || n.tip == nil {
 		return
 	}
@@ -51,20 +51,20 @@ func (n *nodeShell) checkBackfilled(expected *batch) {
 	var actual []byte
 	var err error
 	n.host.disk.inspect(func() { actual, err = n.log.Read(nil, expected.Start.Position, expected.End().Position, 0) })
-	if !bytes.Equal(actual, expected.Bytes) && (!errors.Is(err, wal.ErrDamaged) || !n.host.hasFlippedBit()) {
+	if !bytes.Equal(actual, expected.Bytes) && (!errors.Is(err, wal.ErrDamaged) || !n.replica.hasFlippedBit()) {
 		n.sim.fail(checkSavedLog, "%s backfilled other bytes than the saved batch at %+v: %v", n.boot, expected.Start, err)
 	}
 }
 
 // checkRecoveredHistory requires that a restart keeps the end of each detached range.
 func (n *nodeShell) checkRecoveredHistory() {
-	for _, expected := range n.host.disk.detached {
+	for _, expected := range n.getDisk().detached {
 		isKept := slices.ContainsFunc(n.stored, func(stored ids.Range) bool { return stored.Contains(expected.End.Position - 1) })
-		if !isKept && !n.host.hasUnrepairedFault() && len(n.sim.timelines) == 1 && n.tip != nil {
+		if !isKept && !n.replica.hasUnrepairedFault() && len(n.sim.timelines) == 1 && n.tip != nil {
 			n.sim.fail(checkRecovery, "%s lost the detached range %+v in a restart", n.boot, expected)
 		}
 	}
-	n.host.disk.detached = n.log.ListDetached()
+	n.getDisk().detached = n.log.ListDetached()
 }
 
 // findMissingHistory requires that the node has every record that its windows cover, if any member has
@@ -77,7 +77,7 @@ func (n *nodeShell) findMissingHistory(member *topology.Member) string {
 	n.checkComplete()
 	now := moment{s.now, n.saved.End().Position}
 	for _, other := range s.getNewest().Members {
-		holder := s.getMemberHost(other.ID).getNode()
+		holder := s.getNode(s.getMemberHost(other.ID))
 		if holder == nil {
 			return "has a peer that is not running"
 		}

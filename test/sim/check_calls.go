@@ -11,7 +11,7 @@ import (
 )
 
 // checkSavedRecords maps the records of a newly saved batch back to their calls.
-func (s *simulation) checkSavedRecords(t *timeline, saved *batch) {
+func (s *logSimulation) checkSavedRecords(t *timeline, saved *batch) {
 	var current *call
 	for offset, data := range saved.Records() {
 		if current == nil || offset == t.offsets[current]+ids.Offset(len(current.records)) {
@@ -31,7 +31,7 @@ func (s *simulation) checkSavedRecords(t *timeline, saved *batch) {
 	}
 }
 
-func (s *simulation) checkSavedCall(t *timeline, saved *call, offset ids.Offset) {
+func (s *logSimulation) checkSavedCall(t *timeline, saved *call, offset ids.Offset) {
 	last := t.lastCalls[saved.producer]
 	if earlierOffset, isRepeat := t.offsets[saved]; isRepeat {
 		s.fail(checkAppends, "call %d is stored at offset %d and again at %d", saved.index, earlierOffset, offset)
@@ -52,7 +52,7 @@ func (s *simulation) checkSavedCall(t *timeline, saved *call, offset ids.Offset)
 }
 
 // checkCompletion runs when a writer learns the outcome of a call.
-func (s *simulation) checkCompletion(completed *call, offset ids.Offset, err error) {
+func (s *logSimulation) checkCompletion(completed *call, offset ids.Offset, err error) {
 	if completed.isComplete {
 		s.fail(checkAppends, "call %d completed twice", completed.index)
 	}

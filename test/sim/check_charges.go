@@ -39,7 +39,7 @@ func (n *nodeShell) measureChargedLog() (keptBytes, chargedBytes int64) {
 	if newest.Term == 0 || n.getEpoch() != newest.Epoch || n.core.GetReadView(n.readClock()).Lag.Staleness > 500*time.Millisecond {
 		return 0, 0
 	}
-	primary := n.sim.getPrimaryHost().getNode()
+	primary := n.sim.getNode(n.sim.getPrimaryHost())
 	if primary == nil || !primary.isPrimary || primary.getEpoch() != newest.Epoch {
 		return 0, 0
 	}

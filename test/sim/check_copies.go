@@ -14,7 +14,7 @@ import (
 
 // checkDroppedCopy runs when a holder has given up dropped by a decision that it took in epoch decidedIn. No
 // window may lose its last copy, unless its member had lost its hold or a fault had taken the member's own copy.
-func (s *simulation) checkDroppedCopy(holder string, dropped ids.RangeSet, decidedIn ids.Epoch) {
+func (s *logSimulation) checkDroppedCopy(holder string, dropped ids.RangeSet, decidedIn ids.Epoch) {
 	newest := s.getNewest()
 	gone := s.selectGone(dropped, newest)
 	if len(gone) == 0 {
@@ -24,7 +24,7 @@ func (s *simulation) checkDroppedCopy(holder string, dropped ids.RangeSet, decid
 	gone = s.selectFollowed(gone)
 	for _, h := range s.listMemberHosts(newest) {
 		covered := s.selectCoveredSince(gone, h, decidedIn)
-		if last := s.findRecords(covered.Subtract(h.destroyed).Subtract(s.getFlipped(h)).Subtract(s.store.destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
+		if last := s.findRecords(covered.Subtract(s.getReplica(h).destroyed).Subtract(s.getFlipped(h)).Subtract(s.objects.destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
 			s.fail(checkCopies, "%s gave up the last copy of %+v, which a window of %s covers", holder, last.Start, h)
 		}
 		s.checkEmptiedWindow(holder, gone, h, decidedIn)
@@ -42,23 +42,23 @@ func (s *simulation) checkDroppedCopy(holder string, dropped ids.RangeSet, decid
 
 // checkEmptiedWindow requires that no trim or shorter window deletes the last copy of log that h had lost with
 // its disk before that change. Only a lack of space, or the end of its hold, may.
-func (s *simulation) checkEmptiedWindow(holder string, gone ids.RangeSet, h *host, decidedIn ids.Epoch) {
-	if h.lostDataIn == 0 || decidedIn <= h.lostDataIn || s.hasSmallDisk || s.hasLostHoldSince(h, h.lostDataIn) {
+func (s *logSimulation) checkEmptiedWindow(holder string, gone ids.RangeSet, h *host, decidedIn ids.Epoch) {
+	if s.getReplica(h).lostDataIn == 0 || decidedIn <= s.getReplica(h).lostDataIn || s.hasSmallDisk || s.hasLostHoldSince(h, s.getReplica(h).lostDataIn) {
 		return
 	}
-	emptied := gone.Intersect(s.ledger.causes.getUnrepaired(h)).Subtract(h.flippedSegments) // Its report need not show a flipped bit.
-	deleted := s.selectCovered(s.selectCoveredSince(emptied, h, h.lostDataIn), getPolicyClaim(s.getConfiguration(h.lostDataIn)))
+	emptied := gone.Intersect(s.ledger.causes.getUnrepaired(s.getReplica(h))).Subtract(s.getReplica(h).flippedSegments) // Its report need not show a flipped bit.
+	deleted := s.selectCovered(s.selectCoveredSince(emptied, h, s.getReplica(h).lostDataIn), getPolicyClaim(s.getConfiguration(s.getReplica(h).lostDataIn)))
 	if last := s.findRecords(deleted); last != nil {
 		s.fail(checkCopies, "%s deleted the last copy of %+v, which the window of the emptied %s covers", holder, last.Start, h)
 	}
 }
 
 // selectFollowed leaves out the log from before the newest override.
-func (s *simulation) selectFollowed(set ids.RangeSet) ids.RangeSet {
+func (s *logSimulation) selectFollowed(set ids.RangeSet) ids.RangeSet {
 	return set.Intersect(ids.NewSuffix(s.ledger.floor))
 }
 
-func (s *simulation) hasLostHoldSince(h *host, since ids.Epoch) bool {
+func (s *logSimulation) hasLostHoldSince(h *host, since ids.Epoch) bool {
 	return slices.ContainsFunc(s.listEpochsFrom(since), func(e *epoch) bool {
 		member := findMemberAt(e.configuration, h)
 		return member != nil && member.State == topology.StateNeedsResync
@@ -67,7 +67,7 @@ func (s *simulation) hasLostHoldSince(h *host, since ids.Epoch) bool {
 
 // observeCopy runs when the log of n may have changed. mayBeDamage is true after a restart or a truncation.
 func (n *nodeShell) observeCopy(mayBeDamage bool) {
-	s, d := n.sim, n.host.disk
+	s, d := n.sim, n.getDisk()
 	var before ids.RangeSet
 	if !isExtension(d.stored, n.stored) {
 		before = s.getCopy(n.host).Subtract(d.lastFlipped) // A flipped bit goes with its file, which a start may have deleted already.
@@ -76,19 +76,19 @@ func (n *nodeShell) observeCopy(mayBeDamage bool) {
 	if d.stored = n.stored; d.durable != nil {
 		d.lastDurable = d.durable
 	}
-	if revived := ids.NewRangeSet(d.stored...).Subtract(ids.NewRangeSet(n.host.lastStored...)); mayBeDamage && n.host.isImageUnread {
-		n.host.unreported, n.host.isImageUnread = n.host.unreported.Union(revived), false
+	if revived := ids.NewRangeSet(d.stored...).Subtract(ids.NewRangeSet(n.replica.lastStored...)); mayBeDamage && n.replica.isImageUnread {
+		n.replica.unreported, n.replica.isImageUnread = n.replica.unreported.Union(revived), false
 	} else if mayBeDamage { // The node has reported a release that was not durable as pending.
-		s.ledger.gone = s.ledger.gone.Subtract(revived.Intersect(s.getCopy(n.host)).Subtract(n.host.unreported))
+		s.ledger.gone = s.ledger.gone.Subtract(revived.Intersect(s.getCopy(n.host)).Subtract(n.replica.unreported))
 	}
-	if n.host.lastStored = d.stored; len(before) == 0 {
+	if n.replica.lastStored = d.stored; len(before) == 0 {
 		return
 	}
 	switch dropped := before.Subtract(s.getStoredCopy(d)); {
-	case mayBeDamage && d.hasRegressed && n.host.lostDataIn > 0:
+	case mayBeDamage && d.hasRegressed && n.replica.lostDataIn > 0:
 		s.recordDestruction(n.host, dropped)
 	case s.findMember(n.host) != nil:
-		s.ledger.causes.recordRelease(n.host, dropped)
+		s.ledger.causes.recordRelease(n.replica, dropped)
 		s.checkDroppedCopy(string(n.boot), dropped, max(1, n.getEpoch()))
 	}
 }
@@ -110,7 +110,7 @@ func (n *nodeShell) getEpoch() ids.Epoch {
 
 // checkExpiry runs when n has deleted expired from the archive, by a request that it made in epoch decidedIn.
 // The archive claims every member's window, and its own.
-func (s *simulation) checkExpiry(n *nodeShell, expired ids.RangeSet, decidedIn ids.Epoch) {
+func (s *logSimulation) checkExpiry(n *nodeShell, expired ids.RangeSet, decidedIn ids.Epoch) {
 	covered := expired.Subtract(s.getArchivedCopy(s.getNewest()))
 	for _, e := range s.listEpochsFrom(decidedIn) {
 		age := e.configuration.Policy.Archive.Age
@@ -125,21 +125,21 @@ func (s *simulation) checkExpiry(n *nodeShell, expired ids.RangeSet, decidedIn i
 }
 
 // checkDepartures runs when change is committed, before next is the newest configuration.
-func (s *simulation) checkDepartures(previous, next *topology.View, change topology.Change) {
+func (s *logSimulation) checkDepartures(previous, next *topology.View, change topology.Change) {
 	if member := previous.FindMemberByName(change.Name); change.Kind == topology.KindRemoveStandby {
 		h := s.hostsByAddress[member.Address]
-		if h.mayLoseHistory = change.AllowHistoryLoss; !member.Retiring {
-			h.removalRequestedAt = s.operations[change.Request].disks.moment
+		if s.getReplica(h).mayLoseHistory = change.AllowHistoryLoss; !member.Retiring {
+			s.getReplica(h).removalRequestedAt = s.operations[change.Request].disks.moment
 			s.inheritClaim(previous, member, change)
 		}
 	}
 	for _, h := range s.listMemberHosts(previous) {
 		if findMemberAt(next, h) == nil {
 			// Log that was lost before, and that a start has just brought back, is in no report yet.
-			revived := h.getUnknownTo(s.getPrimaryHost()).Intersect(s.ledger.gone)
-			gone := s.checkLastCopies(h.Name, s.getCopy(h).Subtract(revived), next, h.mayLoseHistory)
-			if h.mayLoseHistory {
-				s.ledger.causes.excuseLastReport(h)
+			revived := s.getReplica(h).getUnknownTo(s.getPrimaryHost()).Intersect(s.ledger.gone)
+			gone := s.checkLastCopies(h.Name, s.getCopy(h).Subtract(revived), next, s.getReplica(h).mayLoseHistory)
+			if s.getReplica(h).mayLoseHistory {
+				s.ledger.causes.excuseLastReport(s.getReplica(h))
 			}
 			s.recordLoss(gone, next)
 			s.checkCopyCount(h, next)
@@ -151,15 +151,15 @@ func (s *simulation) checkDepartures(previous, next *topology.View, change topol
 }
 
 // inheritClaim covers what the member had when the guard examined it. Its backfill may have gone on since.
-func (s *simulation) inheritClaim(configuration *topology.View, member *topology.Member, change topology.Change) {
+func (s *logSimulation) inheritClaim(configuration *topology.View, member *topology.Member, change topology.Change) {
 	if h := s.hostsByAddress[member.Address]; member.History != nil && !change.AllowHistoryLoss {
-		had := s.getCopy(h).Intersect(ids.NewRangeSet(s.operations[change.Request].disks.stored[h].log...)).Subtract(ids.NewSuffix(ids.Point{Position: h.removalRequestedAt.saved}))
+		had := s.getCopy(h).Intersect(ids.NewRangeSet(s.operations[change.Request].disks.stored[h].log...)).Subtract(ids.NewSuffix(ids.Point{Position: s.getReplica(h).removalRequestedAt.saved}))
 		s.ledger.inherited = append(s.ledger.inherited, inheritedClaim{listClaims(configuration, member)[1], member.Name, had})
 	}
 }
 
 // checkLastCopies runs when a holder that has had is no part of next. It returns the log that no other holder has.
-func (s *simulation) checkLastCopies(holder string, had ids.RangeSet, next *topology.View, isLossAllowed bool) ids.RangeSet {
+func (s *logSimulation) checkLastCopies(holder string, had ids.RangeSet, next *topology.View, isLossAllowed bool) ids.RangeSet {
 	gone := s.selectGone(had, next)
 	var covered ids.RangeSet
 	for _, member := range next.Members {
@@ -189,18 +189,18 @@ func hasLostOwnWindow(member topology.Member) bool {
 
 // checkCopyCount requires that a reachable member leaves the policy's window with sync_standbys + 1
 // copies, or one on each reachable member if those are fewer.
-func (s *simulation) checkCopyCount(leaving *host, next *topology.View) {
-	if !leaving.isReachableSince(leaving.removalRequestedAt.at - minReachableAge) {
+func (s *logSimulation) checkCopyCount(leaving *host, next *topology.View) {
+	if !s.getReplica(leaving).isReachableSince(s.getReplica(leaving).removalRequestedAt.at - minReachableAge) {
 		return
 	}
 	// uncopied[count] is the log that has fewer than count + 1 copies.
-	window := s.selectCovered(s.selectFollowed(s.getCopy(leaving)), getPolicyClaim(next)).Subtract(ids.NewSuffix(ids.Point{Position: leaving.removalRequestedAt.saved}))
+	window := s.selectCovered(s.selectFollowed(s.getCopy(leaving)), getPolicyClaim(next)).Subtract(ids.NewSuffix(ids.Point{Position: s.getReplica(leaving).removalRequestedAt.saved}))
 	uncopied, reachableCount := slices.Repeat([]ids.RangeSet{window}, next.Policy.SyncStandbys+1), 0
 	for _, h := range s.listMemberHosts(next) {
-		if !findMemberAt(next, h).Retiring && h.isReachableSince(s.now-minReachableAge) {
+		if !findMemberAt(next, h).Retiring && s.getReplica(h).isReachableSince(s.now-minReachableAge) {
 			reachableCount++
 		}
-		copied := s.getStoredCopy(h.disk).Union(h.destroyed) // Nobody may know of that fault yet.
+		copied := s.getStoredCopy(s.getDisk(h)).Union(s.getReplica(h).destroyed) // Nobody may know of that fault yet.
 		for count := len(uncopied) - 1; count > 0; count-- {
 			uncopied[count] = uncopied[count].Subtract(copied.Subtract(uncopied[count-1]))
 		}
@@ -217,37 +217,37 @@ func (s *simulation) checkCopyCount(leaving *host, next *topology.View) {
 // minReachableAge is how long the cluster may take to notice that a member is reachable again.
 const minReachableAge = 2 * time.Second
 
-func (h *host) isReachableSince(since time.Duration) bool {
-	return h.isRunning() && max(h.process.startedAt, h.disturbedAt) < since
+func (r *replica) isReachableSince(since time.Duration) bool {
+	return r.isRunning() && max(r.process.startedAt, r.disturbedAt) < since
 }
 
 // observeDisturbances notes the nodes that a fault may keep from answering.
-func (s *simulation) observeDisturbances() {
+func (s *logSimulation) observeDisturbances() {
 	s.schedule(20*time.Millisecond, s.observeDisturbances)
 	isNetworkFaulty := len(s.cutCounts) > 0 || s.control != controlFaults{} || len(s.linkFaults) > 0
 	primary := s.getPrimaryHost()
 	for _, h := range s.hosts {
-		if h.kind == kindNode && (isNetworkFaulty || h.isDisturbed() || primary.isDisturbed()) {
-			h.disturbedAt = s.now
+		if h.kind == kindNode && (isNetworkFaulty || s.isDisturbed(h) || s.isDisturbed(primary)) {
+			s.getReplica(h).disturbedAt = s.now
 		}
 	}
 	// Once every member has heard of a node's log, no later fault makes it unknown again.
 	members := s.listMemberHosts(s.getNewest())
 	for _, h := range members {
-		s.ledger.causes.forgetReportedReleases(h)
-		if h.unreported != nil && !slices.ContainsFunc(members, func(observer *host) bool { return h.getUnknownTo(observer) != nil }) {
-			s.ledger.gone = s.ledger.gone.Subtract(s.getCopy(h).Intersect(h.unreported))
-			h.unreported, h.admitted = nil, nil
+		s.ledger.causes.forgetReportedReleases(s.getReplica(h))
+		if s.getReplica(h).unreported != nil && !slices.ContainsFunc(members, func(observer *host) bool { return s.getReplica(h).getUnknownTo(observer) != nil }) {
+			s.ledger.gone = s.ledger.gone.Subtract(s.getCopy(h).Intersect(s.getReplica(h).unreported))
+			s.getReplica(h).unreported, s.getReplica(h).admitted = nil, nil
 		}
 	}
 }
 
-func (h *host) isDisturbed() bool {
+func (s *logSimulation) isDisturbed(h *host) bool {
 	const minBytesPerSecond = 25 << 10
 	isSlow := func(bytesPerSecond int) bool {
-		return bytesPerSecond > 0 && bytesPerSecond < max(minBytesPerSecond, h.sim.maxRecordBytes*101)
+		return bytesPerSecond > 0 && bytesPerSecond < max(minBytesPerSecond, s.maxRecordBytes*101)
 	}
-	n, now := h.getNode(), h.sim.now
+	n, now := s.getNode(h), s.now
 	return n == nil || n.isPaused || h.disk.hungUntil > now || h.disk.syncFactor > 1 || h.disk.extraSyncLatency > 0 ||
 		isSlow(h.bytesPerSecond) || isSlow(h.egress.bytesPerSecond) ||
 		slices.ContainsFunc(n.sockets, func(open *socket) bool {
@@ -256,7 +256,7 @@ func (h *host) isDisturbed() bool {
 }
 
 // checkRecordedLoss requires that what the primary records as lost is lost, and for a cause.
-func (s *simulation) checkRecordedLoss(previous *topology.View, change topology.Change) {
+func (s *logSimulation) checkRecordedLoss(previous *topology.View, change topology.Change) {
 	recorded := s.selectFollowed(change.Lost)
 	if kept := s.findRecords(recorded.Subtract(s.ledger.gone).Subtract(s.selectGone(recorded, previous))); kept != nil {
 		s.fail(checkCopies, "%+v is recorded as lost, and a holder has it", kept.Start)
@@ -270,7 +270,7 @@ func (s *simulation) checkRecordedLoss(previous *topology.View, change topology.
 }
 
 // findUnrecordedLoss requires that the configuration shows what a window has lost.
-func (s *simulation) findUnrecordedLoss() string {
+func (s *logSimulation) findUnrecordedLoss() string {
 	newest := s.getNewest()
 	var lost ids.RangeSet
 	for _, c := range listAllClaims(newest) {
@@ -283,7 +283,7 @@ func (s *simulation) findUnrecordedLoss() string {
 }
 
 // findWrongArchiveWindow requires that the archive has what any window covers and a member has, and that its oldest segment is claimed.
-func (s *simulation) findWrongArchiveWindow() string {
+func (s *logSimulation) findWrongArchiveWindow() string {
 	newest := s.getNewest()
 	if newest.Policy.Archive.URL == "" {
 		return ""
@@ -299,8 +299,8 @@ func (s *simulation) findWrongArchiveWindow() string {
 }
 
 // findUnexpiredSegment applies only if the wall clocks are right. The archive also measures ages by the store's time of its last upload.
-func (s *simulation) findUnexpiredSegment(claims []claim) string {
-	age, segments := s.getNewest().Policy.Archive.Age, slices.Collect(maps.Values(s.store.segments))
+func (s *logSimulation) findUnexpiredSegment(claims []claim) string {
+	age, segments := s.getNewest().Policy.Archive.Age, slices.Collect(maps.Values(s.objects.segments))
 	if len(segments) == 0 || age == 0 || s.maxClockOffset > 0 || s.isEnabled("clock step") || len(s.timelines) > 1 {
 		return ""
 	}

@@ -16,7 +16,7 @@ func (b *batch) findLastRecords() *batch {
 }
 
 // checkLastSeen requires that a conditional call, which container stores at offset, follows the very record that its writer saw.
-func (s *simulation) checkLastSeen(stored *call, container *batch, offset ids.Offset) {
+func (s *logSimulation) checkLastSeen(stored *call, container *batch, offset ids.Offset) {
 	// The primary of an abandoned timeline may not know of the override.
 	if stored.lastSeen == nil || s.findTimeline(container.Term).forcedTerm < stored.timeline.forcedTerm {
 		return
@@ -29,7 +29,7 @@ func (s *simulation) checkLastSeen(stored *call, container *batch, offset ids.Of
 }
 
 // checkCursor requires that an acknowledgement has the term in which the call is saved.
-func (s *simulation) checkCursor(completed *call, outcome producer.Outcome) {
+func (s *logSimulation) checkCursor(completed *call, outcome producer.Outcome) {
 	hasCursor := func(t *timeline) bool {
 		index, _ := slices.BinarySearchFunc(t.batches, outcome.EndOffset, func(b *batch, end ids.Offset) int { return int(b.End().Offset - end) })
 		offset, isSaved := t.offsets[completed]

@@ -19,25 +19,25 @@ type epoch struct {
 	committedAt   time.Duration
 }
 
-func (s *simulation) getNewest() *topology.View {
+func (s *logSimulation) getNewest() *topology.View {
 	return s.epochs[len(s.epochs)-1].configuration
 }
 
-func (s *simulation) getConfiguration(number ids.Epoch) *topology.View {
+func (s *logSimulation) getConfiguration(number ids.Epoch) *topology.View {
 	return s.listEpochsFrom(number)[0].configuration
 }
 
 // listEpochsFrom searches, since an override of the witnesses may skip numbers.
-func (s *simulation) listEpochsFrom(number ids.Epoch) []*epoch {
+func (s *logSimulation) listEpochsFrom(number ids.Epoch) []*epoch {
 	return s.epochs[sort.Search(len(s.epochs), func(index int) bool { return s.epochs[index].configuration.Epoch >= number }):]
 }
 
 // findMember returns the newest configuration's member at a host, or nil.
-func (s *simulation) findMember(h *host) *topology.Member {
+func (s *logSimulation) findMember(h *host) *topology.Member {
 	return findMemberAt(s.getNewest(), h)
 }
 
-func (s *simulation) getMemberHost(id ids.MemberID) *host {
+func (s *logSimulation) getMemberHost(id ids.MemberID) *host {
 	return s.hostsByAddress[s.getNewest().FindMember(id).Address]
 }
 
@@ -50,7 +50,7 @@ func encodeConfiguration(configuration *topology.View) []byte {
 }
 
 func (w *witnessShell) checkState() {
-	s, current := w.sim, w.core.GetConfiguration()
+	s, current := w.sim.defaultLog, w.core.GetConfiguration()
 	if current != w.configuration {
 		w.observeSilence() // The last vote of an epoch may end it within one step.
 		for _, entry := range w.core.GetHistory() {
@@ -59,13 +59,13 @@ func (w *witnessShell) checkState() {
 			}
 		}
 		s.checkConfiguration(w.process, current)
-		w.configuration, w.host.appliedEpoch = current, current.Epoch
+		w.configuration, s.getReplica(w.host).appliedEpoch = current, current.Epoch
 	}
 	w.observeSilence()
 }
 
 // checkConfiguration requires that there is one configuration for each epoch.
-func (s *simulation) checkConfiguration(holder *process, actual *topology.View) {
+func (s *logSimulation) checkConfiguration(holder *process, actual *topology.View) {
 	if actual.Epoch > s.getNewest().Epoch {
 		s.fail(checkEpochs, "%s holds epoch %d, which no witness has committed", holder.boot, actual.Epoch)
 	}
@@ -79,7 +79,7 @@ func (s *simulation) checkConfiguration(holder *process, actual *topology.View) 
 }
 
 // recordEpoch replays a history entry, since a witness may apply several in one step.
-func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
+func (s *logSimulation) recordEpoch(entry topology.HistoryEntry) {
 	previous, change := s.epochs[len(s.epochs)-1], entry.Change
 	next, err := topology.Apply(previous.configuration, change)
 	if err != nil || next.Epoch != entry.Epoch {
@@ -112,7 +112,7 @@ func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
 
 // recordOverride starts a timeline, unless the override has no cause to lose
 // anything: trust_disks is safe while the disks are in fact trustworthy.
-func (s *simulation) recordOverride(change topology.Change) {
+func (s *logSimulation) recordOverride(change topology.Change) {
 	if !change.Kind.IsOverride() || change.Kind == topology.KindTrustDisks && (!s.hasLostDisk || change.Reason == reasonUnsavedDamage) {
 		return
 	}
@@ -120,14 +120,14 @@ func (s *simulation) recordOverride(change topology.Change) {
 	s.startTimeline(s.getNewest().Term)
 	s.ledger = ledger{floor: ids.UnboundedPoint}
 	for _, h := range s.listHosts(kindNode) {
-		h.disk.hasRegressed, h.destroyed = true, nil
-		if len(h.disk.flips) == 0 {
-			h.flippedSegments = nil
+		s.getDisk(h).hasRegressed, s.getReplica(h).destroyed = true, nil
+		if len(s.getDisk(h).flips) == 0 {
+			s.getReplica(h).flippedSegments = nil
 		}
 	}
 }
 
-func (s *simulation) checkMembers(previous, next *topology.View, change topology.Change) {
+func (s *logSimulation) checkMembers(previous, next *topology.View, change topology.Change) {
 	isAdmission := change.Kind == topology.KindAddStandby || change.Kind == topology.KindResyncStandby
 	for _, member := range next.Members {
 		if previous.FindMember(member.ID) == nil && (!isAdmission || uint64(member.ID) < previous.NextID || member.State != topology.StateJoining) {
@@ -143,13 +143,13 @@ func (s *simulation) checkMembers(previous, next *topology.View, change topology
 	if change.Kind == topology.KindDropHold || isAdmission {
 		// Its log may be discarded from now on.
 		name := change.Name + change.Member.Name
-		s.hostsByAddress[next.FindMemberByName(name).Address].disk.hasRegressed = true
+		s.getDisk(s.hostsByAddress[next.FindMemberByName(name).Address]).hasRegressed = true
 	}
 }
 
 // checkAppointment recounts the votes, and compares each with what its witness
 // could have known.
-func (s *simulation) checkAppointment(previous *epoch, next *topology.View, change topology.Change) {
+func (s *logSimulation) checkAppointment(previous *epoch, next *topology.View, change topology.Change) {
 	before := previous.configuration
 	skipsLostEpochs := len(change.Unreported) > 0 && next.ForcedTerm == next.Term && next.Epoch > before.Epoch+1
 	if (next.Term == before.Term || skipsLostEpochs) && next.Primary() == before.Primary() {
@@ -164,14 +164,14 @@ func (s *simulation) checkAppointment(previous *epoch, next *topology.View, chan
 	if change.Evidence == nil {
 		s.fail(checkFailover, "%s started term %d without votes", change.Kind, next.Term)
 	}
-	primary := s.nodesByBoot[before.Primary().Boot]
+	primary := s.findOpening(before.Primary())
 	voterCount, voteCount := 0, 0
 	for _, witness := range before.Witnesses {
 		if witness.Learner {
 			continue
 		}
 		voterCount++
-		voter := s.hostsByAddress[witness.Address]
+		voter := s.getReplica(s.hostsByAddress[witness.Address])
 		isJustified := primary == nil || primary.hasEnded || voter.doubtedEpoch >= before.Epoch
 		for _, vote := range change.Evidence.Votes {
 			if vote.Witness == witness.ID && vote.Epoch == before.Epoch && isJustified {
@@ -215,6 +215,7 @@ func (w *witnessShell) observeProbeReply(reply *wire.ProbeReply) {
 func (w *witnessShell) observeSilence() {
 	if current := w.configuration; current != nil && w.probes.term == current.Term && current.Term != 0 &&
 		(w.probes.isUnhealthy || w.readClock().Sub(w.probes.answeredAt) >= current.FailureTimeout) {
-		w.host.doubtedEpoch = max(w.host.doubtedEpoch, current.Epoch)
+		voter := w.sim.defaultLog.getReplica(w.host)
+		voter.doubtedEpoch = max(voter.doubtedEpoch, current.Epoch)
 	}
 }

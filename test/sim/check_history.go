@@ -37,25 +37,18 @@ type moment struct {
 	saved ids.Position
 }
 
-func (s *simulation) surveyDisks() diskSurvey {
+func (s *logSimulation) surveyDisks() diskSurvey {
 	survey := diskSurvey{moment{s.now, s.getNewestTimeline().getTip().getEnd().Position}, map[*host]storedRange{}}
 	for _, h := range s.listHosts(kindNode) {
-		if n := s.nodesByBoot[h.getBoot()]; n != nil {
-			survey.stored[h] = storedRange{h.disk.stored, ids.NewRangeSet(h.disk.stored...).Subtract(s.getFlipped(h)), n.savedSamples}
+		if n := s.getReplica(h).node; n != nil && n.process == h.process {
+			survey.stored[h] = storedRange{s.getDisk(h).stored, ids.NewRangeSet(s.getDisk(h).stored...).Subtract(s.getFlipped(h)), n.savedSamples}
 		}
 	}
 	return survey
 }
 
-func (h *host) getBoot() ids.BootID {
-	if h.process == nil {
-		return ""
-	}
-	return h.process.boot
-}
-
 // isInWindow reports whether window covers b at a moment.
-func (s *simulation) isInWindow(b *batch, window topology.HistoryWindow, when moment, trimOffset ids.Offset) bool {
+func (s *logSimulation) isInWindow(b *batch, window topology.HistoryWindow, when moment, trimOffset ids.Offset) bool {
 	switch {
 	case b.End().Offset <= trimOffset:
 		return false
@@ -78,7 +71,7 @@ func getOwnTrimOffset(configuration *topology.View, member *topology.Member) ids
 
 // findLastCopy returns a saved batch of records that a window of the member name
 // covers, and that no other member of configuration stored in survey.
-func (s *simulation) findLastCopy(configuration *topology.View, name string, survey diskSurvey) *batch {
+func (s *logSimulation) findLastCopy(configuration *topology.View, name string, survey diskSurvey) *batch {
 	subject, t := configuration.FindMemberByName(name), s.getNewestTimeline()
 	if subject == nil || subject.Retiring { // The request to retire ended its window.
 		return nil
@@ -98,14 +91,14 @@ func (s *simulation) findLastCopy(configuration *topology.View, name string, sur
 }
 
 // isCovered reports whether the policy's window or the member's own covers b.
-func (s *simulation) isCovered(configuration *topology.View, member *topology.Member, b *batch, when moment) bool {
+func (s *logSimulation) isCovered(configuration *topology.View, member *topology.Member, b *batch, when moment) bool {
 	return s.isInWindow(b, configuration.Policy.History, when, configuration.TrimOffset) ||
 		member.History != nil && s.isInWindow(b, *member.History, when, getOwnTrimOffset(configuration, member))
 }
 
 // checkShorterWindow runs when a change of a member is committed. The disks are
 // those of the time of the request, and the members those of the commit.
-func (s *simulation) checkShorterWindow(previous, next *topology.View, change topology.Change) {
+func (s *logSimulation) checkShorterWindow(previous, next *topology.View, change topology.Change) {
 	survey := s.operations[change.Request].disks
 	s.checkHiddenRecords(previous, next, change)
 	last := s.findLastCopy(previous, change.Name, survey)
@@ -128,7 +121,7 @@ func (s *simulation) checkShorterWindow(previous, next *topology.View, change to
 
 // checkHiddenRecords requires a permission for ending the only window that outlasts a trim. Other
 // members may store its records, in the segment of the trim offset, but they do not serve those.
-func (s *simulation) checkHiddenRecords(previous, next *topology.View, change topology.Change) {
+func (s *logSimulation) checkHiddenRecords(previous, next *topology.View, change topology.Change) {
 	outlastsTrim := func(member topology.Member) bool { return member.History != nil && !member.History.UntilTrim }
 	subject, survey := previous.FindMemberByName(change.Name), s.operations[change.Request].disks
 	if change.AllowHistoryLoss || previous.TrimOffset == previous.ForcedTrimOffset || subject.Retiring ||
@@ -179,14 +172,14 @@ func (t *timeline) findSegmentEnd(b *batch) *batch {
 // be detached: no rejoin and no resync discards saved log.
 func (n *nodeShell) checkDiscard(previous *batch) {
 	s, kept := n.sim, storedLog(n.log.ListDetached())
-	if saved := s.getNewestTimeline().findSavedPrefix(previous, n.configuration.Term); !n.host.hasUnrepairedFault() && len(s.timelines) == 1 && saved != nil && n.stored.contains(saved) && !kept.contains(saved) {
+	if saved := s.getNewestTimeline().findSavedPrefix(previous, n.configuration.Term); !n.replica.hasUnrepairedFault() && len(s.timelines) == 1 && saved != nil && n.stored.contains(saved) && !kept.contains(saved) {
 		s.fail(checkHistory, "%s discarded its saved log up to %+v", n.boot, saved.End())
 	}
 	if len(kept) > 0 {
 		s.count("log was detached")
 		n.checkSkippedLog(previous)
 	}
-	if !n.host.hasUnrepairedFault() && len(s.timelines) == 1 && n.configuration.ForcedTerm == 0 && n.countQuarantines() > n.quarantineCount {
+	if !n.replica.hasUnrepairedFault() && len(s.timelines) == 1 && n.configuration.ForcedTerm == 0 && n.countQuarantines() > n.quarantineCount {
 		s.fail(checkHistory, "%s quarantined log that has not diverged", n.boot)
 	}
 }

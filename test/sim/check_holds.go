@@ -72,7 +72,7 @@ func (n *nodeShell) checkHolds() {
 	} else if pending != nil && saved > pending.end {
 		for _, entry := range n.configuration.CommitSet {
 			if slices.Contains(s.getConfiguration(pending.epoch).CommitSet, entry) && entry.Boot != "" {
-				s.nodesByBoot[entry.Boot].knownHolds = pending
+				s.findOpening(entry).knownHolds = pending
 			}
 		}
 		observed.afterPublish = nil
@@ -84,7 +84,7 @@ func (n *nodeShell) checkHolds() {
 func (n *nodeShell) checkHeldBytes(standby *wire.StandbyStatus, known ids.Position) {
 	member, copied, saved := n.configuration.FindMember(standby.Member), &standby.Copy, n.saved.getEnd().Position
 	isComplete := member.History == nil && len(copied.Ranges) == 1 && copied.Ranges[0].First.Position <= copied.PolicyStart.Position &&
-		member.WindowsEpoch <= n.sim.getMemberHost(member.ID).disk.reportedEpoch
+		member.WindowsEpoch <= n.sim.getDisk(n.sim.getMemberHost(member.ID)).reportedEpoch
 	if isComplete && standby.HeldBytes > int64(saved-min(saved, known)) {
 		n.sim.fail(checkHolds, "%s keeps %d bytes before position %d for %s, which had up to %d", n.boot, standby.HeldBytes, saved, standby.Name, known)
 	}
@@ -94,24 +94,24 @@ func (n *nodeShell) checkHeldBytes(standby *wire.StandbyStatus, known ids.Positi
 // node. They are older if it has restarted, or has just entered the commit set.
 func (n *nodeShell) limitKnownHolds() {
 	for _, h := range n.sim.listHosts(kindNode) {
-		if other := h.getNode(); other != nil && other.knownHolds != n.knownHolds {
+		if other := n.sim.getNode(h); other != nil && other.knownHolds != n.knownHolds {
 			other.knownHolds = nil
 		}
 	}
 }
 
 // isProtectedSince reports whether a member has been active, with an intact disk, since an epoch.
-func (s *simulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
+func (s *logSimulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
 	if slices.ContainsFunc(s.listEpochsFrom(since), func(e *epoch) bool {
 		return !isActive(e.configuration.FindMember(id)) || e.change.Kind == topology.KindAllowDataLoss || e.change.Kind == topology.KindTrustDisks
 	}) {
 		return false
 	}
-	return s.getMemberHost(id).lostDataIn < since && s.isProtected(s.getNewest().FindMember(id))
+	return s.getReplica(s.getMemberHost(id)).lostDataIn < since && s.isProtected(s.getNewest().FindMember(id))
 }
 
 // checkDroppedHold accepts the reasons that promise 9 states to give up on a member whose disk is intact.
-func (s *simulation) checkDroppedHold(previous *topology.View, change topology.Change) {
+func (s *logSimulation) checkDroppedHold(previous *topology.View, change topology.Change) {
 	member := previous.FindMemberByName(change.Name)
 	isLimited := previous.Policy.MaxHoldBytes > 0 && strings.Contains(change.Reason, "max_hold_bytes")
 	isFilling := s.hasSmallDisk && strings.Contains(change.Reason, "fill")
@@ -131,7 +131,7 @@ func (n *nodeShell) checkSkippedLog(previous *batch) {
 		return
 	}
 	held := ids.NewRangeSet(ids.Range{First: previous.End(), End: t.getTip().End()})
-	_, isArchived := s.getArchivedCopy(s.getNewest()).Union(s.store.destroyed).Find(previous.End().Position)
+	_, isArchived := s.getArchivedCopy(s.getNewest()).Union(s.objects.destroyed).Find(previous.End().Position)
 	if isBlocked := s.now-t.savedAt[len(t.savedAt)-1] >= minWriteOutage; !isArchived && !isBlocked && len(held.Subtract(n.selectKept(held))) == 0 {
 		s.fail(checkHolds, "%s skips the log from %+v on, which the members hold for it", n.boot, previous.End())
 	}

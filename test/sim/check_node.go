@@ -44,7 +44,7 @@ type nodeObservation struct {
 // checkRecovery runs once the log is open. A disk that has not regressed keeps
 // every saved batch that it had reported durable.
 func (n *nodeShell) checkRecovery() {
-	s, disk, state := n.sim, n.host.disk, n.log.GetState()
+	s, disk, state := n.sim, n.getDisk(), n.log.GetState()
 	n.epochAtStart, n.first, n.quarantineCount = s.getNewest().Epoch, state.First.Position, n.countQuarantines()
 	if n.tip = s.batches[batchKey{state.End.Position, state.LastChecksum}]; n.tip == nil && state.End.Position > 0 {
 		s.fail(checkRecovery, "%s recovered a log that ends at %+v, which no primary wrote", n.boot, state.End)
@@ -77,8 +77,8 @@ func (n *nodeShell) checkStoredEpoch() {
 		return
 	}
 	var err error
-	n.storedIdentity, err = n.host.disk.readIdentity()
-	if err != nil && n.host.hasFlippedBit() {
+	n.storedIdentity, err = n.getDisk().readIdentity()
+	if err != nil && n.replica.hasFlippedBit() {
 		return
 	}
 	if !isStored() {
@@ -89,7 +89,7 @@ func (n *nodeShell) checkStoredEpoch() {
 
 func (n *nodeShell) observeReportedEpoch() {
 	if !n.hasIdentityError {
-		n.host.disk.reportedEpoch = n.getStatus().Report.Epoch
+		n.getDisk().reportedEpoch = n.getStatus().Report.Epoch
 	}
 }
 
@@ -137,7 +137,7 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 		n.termBeforeDiscard, n.wasJoiningBeforeDiscard = current.Term, member != nil && member.State == topology.StateJoining
 	}
 	n.observeReportedEpoch()
-	n.host.disk.term = max(n.host.disk.term, n.termBeforeDiscard)
+	n.getDisk().term = max(n.getDisk().term, n.termBeforeDiscard)
 	if n.configuration, n.isPrimary = current, isPrimary; !isPrimary {
 		return
 	}
@@ -157,7 +157,7 @@ func (n *nodeShell) observeLog(state wal.State) {
 			n.recordSealedBatches(state.End.Position)
 		}
 		if n.checkLogChange(previous); n.tip == nil && previous != nil && storedLog(n.log.ListDetached()).contains(previous) {
-			n.host.disk.lastDurable = previous // Detach has flushed it within this step.
+			n.getDisk().lastDurable = previous // Detach has flushed it within this step.
 		}
 	}
 	if state.Durable == state.First {
@@ -165,10 +165,10 @@ func (n *nodeShell) observeLog(state wal.State) {
 	} else if state.Durable != n.durable.getEnd() {
 		n.durable = n.tip.findPrefix(state.Durable.Position)
 	}
-	disk := n.host.disk
+	disk := n.getDisk()
 	disk.durable = n.durable
 	if tip := s.getNewestTimeline().getTip(); disk.hasRegressed && tip != nil && n.isReadable && n.durable.hasPrefix(tip) &&
-		isActive(s.findMember(n.host)) && !n.host.hasFlippedBit() {
+		isActive(s.findMember(n.host)) && !n.replica.hasFlippedBit() {
 		s.count("node with a lost, old or damaged disk caught up")
 		disk.hasRegressed = false
 	}
@@ -191,8 +191,8 @@ func (n *nodeShell) recordSealedBatches(end ids.Position) {
 		if err != nil {
 			s.fail(checkSavedLog, "%s sealed an invalid batch: %v", n.boot, err)
 		}
-		if author := s.getConfiguration(ids.Epoch(sealed.Term)).Primary().Boot; author != n.boot {
-			s.fail(checkSavedLog, "%s sealed a batch of term %d, whose primary is %q", n.boot, sealed.Term, author)
+		if author := s.getConfiguration(ids.Epoch(sealed.Term)).Primary(); s.findOpening(author) != n {
+			s.fail(checkSavedLog, "%s sealed a batch of term %d, whose primary is %+v", n.boot, sealed.Term, author)
 		}
 		added := &batch{Batch: sealed, parent: n.tip, sealedAt: s.now}
 		if n.tip != nil {
@@ -211,8 +211,8 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 		n.checkQuarantine()
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")
-		_, isCutAtDamage := n.host.destroyed.Union(n.host.flippedSegments).Find(n.tip.End().Position)
-		isDamaged := n.host.hasUnrepairedFault() && (n.wasJoiningBeforeDiscard || isCutAtDamage) && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
+		_, isCutAtDamage := n.replica.destroyed.Union(n.replica.flippedSegments).Find(n.tip.End().Position)
+		isDamaged := n.replica.hasUnrepairedFault() && (n.wasJoiningBeforeDiscard || isCutAtDamage) && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
 		if !isDamaged && !n.tip.hasPrefix(s.getNewestTimeline().findSavedPrefix(previous, n.termBeforeDiscard)) {
 			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())
 		}
@@ -257,8 +257,8 @@ func (n *nodeShell) checkShipTarget(end *linkEnd) {
 	}
 }
 
-func (p *process) isInCommitSet(configuration *topology.View) bool {
-	return slices.ContainsFunc(configuration.CommitSet, func(entry topology.Process) bool { return entry.Boot == p.boot })
+func (n *nodeShell) isInCommitSet(configuration *topology.View) bool {
+	return slices.ContainsFunc(configuration.CommitSet, func(entry topology.Process) bool { return n.sim.findOpening(entry) == n })
 }
 
 // checkInvariant is the invariant of package replication, for this node.
@@ -273,9 +273,9 @@ func (n *nodeShell) checkInvariant() {
 
 // checkDurability runs when tip is first called saved. The processes of the
 // commit set, running or not, must by then have flushed it.
-func (s *simulation) checkDurability(claimant *nodeShell, tip *batch) {
+func (s *logSimulation) checkDurability(claimant *nodeShell, tip *batch) {
 	for _, entry := range claimant.configuration.CommitSet {
-		if n := s.nodesByBoot[entry.Boot]; n == nil || !n.durable.hasPrefix(tip) {
+		if n := s.findOpening(entry); n == nil || !n.durable.hasPrefix(tip) {
 			s.fail(checkDurable, "%s calls %+v saved, but member %d (boot ID %q) of its commit set has not flushed that",
 				claimant.boot, tip.End(), entry.Member, entry.Boot)
 		}
@@ -284,9 +284,9 @@ func (s *simulation) checkDurability(claimant *nodeShell, tip *batch) {
 }
 
 // checkCommitSet runs whenever the saved log or the configuration changes.
-func (s *simulation) checkCommitSet() {
+func (s *logSimulation) checkCommitSet() {
 	for _, entry := range s.getNewest().CommitSet {
-		if n := s.nodesByBoot[entry.Boot]; n != nil && !n.hasEnded {
+		if n := s.findOpening(entry); n != nil && !n.hasEnded {
 			n.checkInvariant()
 		}
 	}
@@ -315,10 +315,10 @@ func (n *nodeShell) checkBackgroundError(err error) {
 }
 
 // readIdentity returns what the metadata file has for the replica, which may be nothing.
-func (d *disk) readIdentity() (identity replication.Identity, err error) {
+func (d *diskLog) readIdentity() (identity replication.Identity, err error) {
 	var values wal.MetadataValues
 	d.inspect(func() { values, err = wal.ReadMetadata(d.memory, dataDirectory) })
-	if stored := values[wal.FormatLogKey(ids.DefaultLog)]; stored != nil {
+	if stored := values[wal.FormatLogKey(d.id)]; stored != nil {
 		err = json.Unmarshal(stored, &identity)
 	}
 	return identity, err

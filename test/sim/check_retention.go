@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"path/filepath"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -10,8 +9,8 @@ import (
 
 // isProtected reports whether the log must be held for member, whatever it
 // takes, until a configuration says otherwise.
-func (s *simulation) isProtected(member *topology.Member) bool {
-	return isActive(member) && !s.hostsByAddress[member.Address].disk.hasRegressed
+func (s *logSimulation) isProtected(member *topology.Member) bool {
+	return isActive(member) && !s.getDisk(s.hostsByAddress[member.Address]).hasRegressed
 }
 
 func isActive(member *topology.Member) bool {
@@ -31,7 +30,7 @@ func (n *nodeShell) checkRelease(first ids.Position) {
 	}
 	n.checkArchiveHold(n.tip.findPrefix(first))
 	for _, member := range s.getNewest().Members {
-		durable := s.hostsByAddress[member.Address].disk.durable.getEnd()
+		durable := s.getDisk(s.hostsByAddress[member.Address]).durable.getEnd()
 		if s.isProtected(&member) && durable.Position < first && durable.Position > 0 && !s.isHeldInArchive(durable.Position, n.tip.findPrefix(first)) { // An empty log starts anywhere.
 			s.fail(checkHolds, "%s released log up to position %d, but %s has flushed only up to %d", n.boot, first, member.Name, durable.Position)
 		}
@@ -65,5 +64,5 @@ func (n *nodeShell) checkQuarantine() {
 }
 
 func (n *nodeShell) countQuarantines() int {
-	return len(n.host.disk.listFiles(filepath.Join(dataDirectory, "quarantine")))
+	return len(n.getDisk().listQuarantines())
 }

@@ -26,8 +26,8 @@ func makeTime(elapsed, wallStep time.Duration) time.Time {
 }
 
 // stepClock sets a node's wall clock, as an operator or NTP would.
-func (s *simulation) stepClock() {
-	if n := s.drawNode().getNode(); n != nil {
+func (s *logSimulation) stepClock() {
+	if n := s.getNode(s.drawNode()); n != nil {
 		n.wallStep += drawElement(s.random, -time.Hour, -3*time.Second, 3*time.Second, time.Hour, 400*24*time.Hour)
 		s.trace(n.host, "wall clock is off by %v", n.wallStep)
 		s.count("clock was stepped")

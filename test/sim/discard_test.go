@@ -30,7 +30,7 @@ func TestDeposedPrimaryWithDamageKeepsTheHistoryBeforeIt(t *testing.T) {
 				c.writers[0].submitCall(false)
 				c.waitFor("n1 has an unsaved tail", func() bool { return node.durable != saved })
 				c.dropRedundantCopies(c.n1)
-				paths, positions := c.n1.disk.listSegmentFiles(), listDamagedPositions(state.LastCheckpoint, saved)
+				paths, positions := c.getDisk(c.n1).listSegmentFiles(), listDamagedPositions(state.LastCheckpoint, saved)
 				for _, position := range positions {
 					c.n1.flipBit(paths[len(paths)-1], 8*int64(position-state.LastCheckpoint.Position))
 				}
@@ -54,13 +54,13 @@ func TestMissingFilesAreRepairedFromThePeersFirstSegmentOn(t *testing.T) {
 	runScenario(t, func(p *parameters) { p.policy.History = topology.HistoryWindow{Bytes: 32 << 10} }, func(c *scenario) {
 		c.saveBytes(64 << 10)
 		c.n4.killProcess()
-		paths := c.n4.disk.listSegmentFiles()
+		paths := c.getDisk(c.n4).listSegmentFiles()
 		c.n4.disk.inspect(func() {
 			for _, path := range paths[:len(paths)-2] {
 				c.require(c.n4.disk.memory.Remove(path) == nil, "%s cannot be removed", path)
 			}
 		})
-		c.recordDataLoss(c.n4)
+		c.getReplica(c.n4).recordDataLoss()
 		c.saveBytes(8 << 10)
 		c.isLoadEnabled = false
 		c.runFor(time.Second)

@@ -21,26 +21,11 @@ const dataDirectory = "/data"
 // disk is a host's volume, and what the simulator knows about its content.
 type disk struct {
 	memory *vfs.Memory
-	// durable is the last batch that the log reported durable, or nil.
-	durable *batch
-	// lastDurable is durable, or what that was before the log became empty.
-	lastDurable *batch
-	// term is the newest one that a process on this disk has known.
-	term ids.Term
-	// reportedEpoch is the last that a process on this disk showed to an operator.
-	reportedEpoch ids.Epoch
-	flips         []bitFlip
-	// lastFlipped holds the segments that had a flipped bit when stored was set.
-	lastFlipped ids.RangeSet
-	// detached is the last that the log reported, less what may be released.
-	detached storedLog
-	// stored is all that its last process stored.
-	stored storedLog
+	logs   map[*logSimulation]*diskLog
+	// hasWitnessRegressed is diskLog.hasRegressed for the file of a witness.
+	hasWitnessRegressed bool
 	// secondLog is nil while its content is unknown.
 	secondLog *secondLogContent
-	// hasRegressed is set when the disk may have lost data that its process had
-	// acknowledged, and cleared once the process has caught up again.
-	hasRegressed bool
 	// hasFailedSync is set while reads may show writes that the device lacks.
 	hasFailedSync bool
 	// isOvercommitted is set while another program has taken the reserve too.
@@ -65,7 +50,7 @@ type bitFlip struct {
 }
 
 func (h *host) newDisk() *disk {
-	d := &disk{memory: vfs.NewMemory(h.streams.disk.random.Uint64()), syncFactor: 1}
+	d := &disk{memory: vfs.NewMemory(h.streams.disk.random.Uint64()), syncFactor: 1, logs: map[*logSimulation]*diskLog{}}
 	if h.kind == kindNode {
 		d.memory.SetCapacity(h.sim.diskBytes)
 	}
@@ -74,11 +59,9 @@ func (h *host) newDisk() *disk {
 
 // saveImage takes a block-level snapshot, which may catch writes in progress.
 func (h *host) saveImage() {
-	image := &disk{
-		memory:     h.disk.memory.Clone(h.streams.disk.random.Uint64()),
-		durable:    h.disk.durable,
-		flips:      slices.Clone(h.disk.flips),
-		syncFactor: 1,
+	image := &disk{memory: h.disk.memory.Clone(h.streams.disk.random.Uint64()), syncFactor: 1, logs: map[*logSimulation]*diskLog{}}
+	for owner, stored := range h.disk.logs {
+		image.logs[owner] = &diskLog{disk: image, id: owner.id, durable: stored.durable, flips: slices.Clone(stored.flips)}
 	}
 	image.memory.Crash()
 	if h.kind == kindNode {
@@ -93,7 +76,9 @@ func (h *host) restoreImage(index int) {
 	image := h.images[index]
 	h.images = slices.Delete(h.images, index, index+1)
 	h.replaceDisk(image)
-	h.isImageUnread = true
+	for _, r := range h.listReplicas() {
+		r.isImageUnread = true
+	}
 	h.sim.trace(h, "disk is rolled back to image %d", index)
 }
 
@@ -105,14 +90,11 @@ func (h *host) wipeDisk() {
 
 func (h *host) replaceDisk(replacement *disk) {
 	h.killProcess()
-	destroyed := h.sim.getStoredCopy(h.disk)
-	if durable := h.disk.durable; durable != nil { // Its acknowledgement may yet save more.
-		h.destroyed = h.destroyed.Union(ids.NewRangeSet(ids.Range{First: destroyed.GetEnd(), End: durable.End()}).Intersect(ids.NewRangeSet(h.disk.stored...)))
+	replaced := h.disk
+	h.disk, replacement.hasWitnessRegressed = replacement, h.kind == kindWitness
+	for _, r := range h.listReplicas() {
+		r.recordReplacedDisk(replaced.getLog(r.sim))
 	}
-	if h.disk = replacement; h.kind == kindNode {
-		h.sim.recordDestruction(h, destroyed)
-	}
-	h.sim.recordDataLoss(h)
 }
 
 // inspect runs the simulator's own calls on the disk.
@@ -129,11 +111,6 @@ func (d *disk) listFiles(directory string) (paths []string) {
 		paths[index] = filepath.Join(directory, name)
 	}
 	return paths
-}
-
-// listSegmentFiles returns the paths of a node's segments, oldest first.
-func (d *disk) listSegmentFiles() []string {
-	return selectElements(d.listFiles(filepath.Join(dataDirectory, "log")), func(path string) bool { return filepath.Ext(path) == ".log" })
 }
 
 func parseSegmentStart(path string) (start ids.Position, isSegment bool) {
@@ -166,43 +143,21 @@ func (d *disk) readByte(path string, offset int64) (value int) {
 
 func (h *host) flipBit(path string, bitIndex int64) {
 	d := h.disk
-	if d.memory.FlipBit(path, bitIndex) == nil {
-		h.sim.trace(h, "bit %d of byte %d of %s flips", bitIndex%8, bitIndex/8, path)
-		d.secondLog = nil
-		flip := bitFlip{path: path, offset: bitIndex / 8, value: byte(d.readByte(path, bitIndex/8))}
-		flip.original = flip.value ^ 1<<(bitIndex%8)
-		if index := slices.IndexFunc(d.flips, func(earlier bitFlip) bool {
-			return earlier.path == path && earlier.offset == flip.offset && earlier.value == flip.original
-		}); index >= 0 {
-			flip.original, d.flips = d.flips[index].original, slices.Delete(slices.Clone(d.flips), index, index+1)
-		}
-		if flip.value != flip.original { // A second flip of the same bit restores the byte.
-			d.flips = append(d.flips, flip)
-		}
-		h.sim.recordDataLoss(h) // Above the stored saved point, recovery takes damage for a torn tail.
-		if h.kind == kindNode {
-			if start, isSegment := parseSegmentStart(path); isSegment {
-				h.flippedSegmentLimit = max(h.flippedSegmentLimit, start+1)
-			}
-			segment := h.sim.findDamagedSegment(flip)
-			if paths := d.listSegmentFiles(); filepath.Base(path) == "doublewrite" && len(paths) > 0 { // That segment lacks its content.
-				segment = h.sim.findSegmentRange(paths[len(paths)-1])
-			}
-			h.destroyed = h.destroyed.Union(segment) // The file may yet grow.
-			h.flippedSegments = h.flippedSegments.Union(segment)
-			h.sim.recordDestruction(h, segment.Intersect(h.sim.getStoredCopy(d)))
-		}
+	if d.memory.FlipBit(path, bitIndex) != nil {
+		return
 	}
-}
-
-// hasFlippedBit forgets the flips that were repaired, overwritten or deleted,
-// and reports whether any remains.
-func (h *host) hasFlippedBit() bool {
-	d := h.disk
-	if n := h.getNode(); n != nil && !n.isInsideFlush && !d.hasFailedSync { // Otherwise the write may yet be lost.
-		d.flips = slices.DeleteFunc(d.flips, func(flip bitFlip) bool { return d.readByte(flip.path, flip.offset) != int(flip.value) })
+	h.sim.trace(h, "bit %d of byte %d of %s flips", bitIndex%8, bitIndex/8, path)
+	d.secondLog, d.hasWitnessRegressed = nil, h.kind == kindWitness
+	flip := bitFlip{path: path, offset: bitIndex / 8, value: byte(d.readByte(path, bitIndex/8))}
+	flip.original = flip.value ^ 1<<(bitIndex%8)
+	replicas := h.listReplicas()
+	owners := selectElements(replicas, func(r *replica) bool { return r.getDisk().ownsFile(path) })
+	if len(owners) == 0 {
+		owners = replicas
 	}
-	return len(d.flips) > 0
+	for _, r := range owners {
+		r.recordFlip(flip)
+	}
 }
 
 // diskFaults is what the file system has in store for one process.
@@ -253,7 +208,9 @@ func (p *process) interceptDiskCall(operation vfs.Operation, path string) error 
 func (p *process) isExplainedByDisk(err error) bool {
 	isStarting := p.shell == nil
 	if errors.Is(err, wal.ErrDamaged) && !isStarting && !p.hasSeenIOError {
-		return p.host.disk.hasRegressed && p.isInCommitSet(p.host.getNode().core.GetView()) // It must give up its boot ID before its log.
+		return slices.ContainsFunc(p.nodes, func(n *nodeShell) bool {
+			return n.getDisk().hasRegressed && n.isInCommitSet(n.core.GetView()) // It must give up its boot ID before its log.
+		})
 	}
 	return p.hasSeenIOError || isNoSpace(err) && isStarting && p.host.disk.isOvercommitted
 }

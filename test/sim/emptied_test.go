@@ -24,9 +24,9 @@ func TestEmptiedMemberThatHasCaughtUpIsAppointedWithoutAnOverride(t *testing.T) 
 		restartEmpty(c.sync1)
 		c.sync1.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskStoreIdentity: 50 * time.Millisecond}
 		c.waitFor("the emptied standby has caught up", func() bool {
-			report, isComplete := c.sync1.getNode().getStatus().Report, c.sync1.disk.durable.hasPrefix(c.getNewestTimeline().getTip())
+			report, isComplete := c.sync1.getNode().getStatus().Report, c.getDisk(c.sync1).durable.hasPrefix(c.getNewestTimeline().getTip())
 			c.require(isComplete || report.ReplacedDisk == "", "ReplacedDisk is set for a partial copy that ends at offset %d", report.End.Offset)
-			return !c.sync1.disk.hasRegressed
+			return !c.getDisk(c.sync1).hasRegressed
 		})
 		removeBandwidthLimit(c.sync1)
 		applyToEach([]*host{c.n1, c.sync1, c.sync2}, (*host).cutPower)
@@ -40,7 +40,7 @@ func TestEmptiedMemberThatHasCaughtUpIsAppointedWithoutAnOverride(t *testing.T) 
 }
 
 // readStoredEpoch returns the epoch in the metadata file, or 0.
-func (d *disk) readStoredEpoch() ids.Epoch {
+func (d *diskLog) readStoredEpoch() ids.Epoch {
 	if stored, err := d.readIdentity(); err == nil && stored.Configuration != nil {
 		return stored.Configuration.Epoch
 	}
@@ -51,7 +51,7 @@ func (d *disk) readStoredEpoch() ids.Epoch {
 func TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(seed uint64) *violation {
-		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
+		c := newScenario(seed)
 		return c.catchViolation(func() {
 			chosen := newReferenceParameters()
 			useSteadyLoad(&chosen)
@@ -60,11 +60,11 @@ func TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart(t *testing.T) {
 			c.startCluster(chosen)
 			c.witnesses = c.listHosts(kindWitness)
 			primary := c.listHosts(kindNode)[0]
-			c.waitFor("n1 has stored a configuration", func() bool { return primary.disk.readStoredEpoch() > 0 })
+			c.waitFor("n1 has stored a configuration", func() bool { return c.getDisk(primary).readStoredEpoch() > 0 })
 			primary.process.refusesMetadata = true
 			c.waitForWrites()
 			c.runFor(500 * time.Millisecond) // The witnesses learn a saved offset. The retry follows the failure by 1 s.
-			c.require(primary.process.hasSeenIOError && primary.disk.readStoredEpoch() == 1, "no write of the metadata has failed, or a retry has succeeded")
+			c.require(primary.process.hasSeenIOError && c.getDisk(primary).readStoredEpoch() == 1, "no write of the metadata has failed, or a retry has succeeded")
 			primary.killProcess()
 			primary.startProcess()
 			c.waitForNewTerm()
@@ -77,7 +77,7 @@ func TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart(t *testing.T) {
 func TestEmptiedOnlyMemberDoesNotStartTheLogAgain(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(seed uint64) *violation {
-		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
+		c := newScenario(seed)
 		return c.catchViolation(func() {
 			chosen := newReferenceParameters()
 			useSteadyLoad(&chosen)

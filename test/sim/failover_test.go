@@ -155,14 +155,14 @@ func TestDamagedStandbyIsRepairedAfterFailover(t *testing.T) {
 		p.cacheBytes, p.scrubInterval = 1, 500*time.Millisecond
 	}
 	runScenario(t, configure, func(c *scenario) {
-		c.sync1.flipBit(c.sync1.disk.listSegmentFiles()[1], c.random.Int64N(8*c.policy.SegmentBytes))
+		c.sync1.flipBit(c.getDisk(c.sync1).listSegmentFiles()[1], c.random.Int64N(8*c.policy.SegmentBytes))
 		c.n1.killProcess()
 		added := c.addHost(kindNode, "n7", 0) // Its copy passes through the damaged range.
 		added.startProcess()
 		c.addStandby(added)
 		c.waitForWrites()
 		c.waitForCatchUp(added)
-		c.waitFor("the damage is repaired", func() bool { return !c.sync1.hasFlippedBit() })
+		c.waitFor("the damage is repaired", func() bool { return !c.getReplica(c.sync1).hasFlippedBit() })
 	})
 }
 

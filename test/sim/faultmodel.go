@@ -11,7 +11,7 @@ import (
 // number of hosts at any time.
 
 // recordProposal notes a commit set that may yet be committed.
-func (s *simulation) recordProposal(change *topology.Change) {
+func (s *logSimulation) recordProposal(change *topology.Change) {
 	isKnown := slices.ContainsFunc(s.proposals, func(known []topology.Process) bool { return slices.Equal(known, change.CommitSet) })
 	if change.IfEpoch == s.getNewest().Epoch && !isKnown {
 		s.proposals = append(s.proposals, change.CommitSet)
@@ -19,23 +19,11 @@ func (s *simulation) recordProposal(change *topology.Change) {
 	}
 }
 
-func (s *simulation) recordDataLoss(faultTarget *host) {
-	faultTarget.disk.hasRegressed, faultTarget.lostDataIn = true, s.getNewest().Epoch
-	if faultTarget.kind == kindNode {
-		s.hasLostDisk = true
-	}
-}
-
-// hasUnrepairedFault reports whether a fault has destroyed data on the disk of h, and its process has not caught up since.
-func (h *host) hasUnrepairedFault() bool {
-	return h.lostDataIn > 0 && h.disk.hasRegressed || h.hasFlippedBit()
-}
-
 // recordDemotion runs when a witness that lost its disk becomes a learner. It may have returned with
 // an old disk since that was proposed, and so have counted as intact when another lost its disk.
 func (s *simulation) recordDemotion(next *topology.View) {
 	regressed := selectElements(next.Witnesses, func(witness topology.Witness) bool {
-		return !witness.Learner && s.hostsByAddress[witness.Address].disk.hasRegressed
+		return !witness.Learner && s.hostsByAddress[witness.Address].disk.hasWitnessRegressed
 	})
 	s.hasLostVoterMajority = s.hasLostVoterMajority || len(regressed) > next.CountVoters()-next.GetMajority()
 }
@@ -45,6 +33,11 @@ func (s *simulation) mayDestroyData(faultTarget *host) bool {
 	if faultTarget.kind == kindWitness {
 		return s.mayDestroyWitnessData(faultTarget)
 	}
+	return !slices.ContainsFunc(faultTarget.listReplicas(), func(r *replica) bool { return !r.sim.mayDestroyReplica(faultTarget) })
+}
+
+// mayDestroyReplica is mayDestroyData for this log alone.
+func (s *logSimulation) mayDestroyReplica(faultTarget *host) bool {
 	if s.mayHaveSingleCopy {
 		return false // Any node may yet be the whole commit set.
 	}
@@ -62,19 +55,19 @@ func (s *simulation) mayDestroyData(faultTarget *host) bool {
 	return true
 }
 
-func (s *simulation) isDiskIntact(h *host) bool {
-	return !h.hasFlippedBit() && !h.disk.hasRegressed && h.disk.durable.hasPrefix(s.getNewestTimeline().getTip())
+func (s *logSimulation) isDiskIntact(h *host) bool {
+	return !s.getReplica(h).hasFlippedBit() && !s.getDisk(h).hasRegressed && s.getDisk(h).durable.hasPrefix(s.getNewestTimeline().getTip())
 }
 
 // mayDestroyWitnessData leaves a majority of the voters with intact disks. It does not protect a removed witness.
 func (s *simulation) mayDestroyWitnessData(faultTarget *host) bool {
-	newest := s.getNewest()
+	newest := s.getCluster()
 	if !newest.HasProcess(faultTarget.Name, true) {
 		return true
 	}
 	regressedCount := 0
 	for _, witness := range newest.Witnesses {
-		if h := s.hostsByAddress[witness.Address]; h == faultTarget || h.disk.hasRegressed {
+		if h := s.hostsByAddress[witness.Address]; h == faultTarget || h.disk.hasWitnessRegressed {
 			regressedCount++
 		}
 	}

@@ -11,42 +11,42 @@ import (
 // action is a fault, or something that an operator does.
 type action struct {
 	name string
-	run  func(*simulation)
+	run  func(*logSimulation)
 }
 
 // faultActions are all the faults. Each seed enables some.
 var faultActions = []action{
-	{"kill", func(s *simulation) { s.crashHost(s.drawServer(), (*host).killProcess) }},
-	{"power cut", func(s *simulation) { s.crashHost(s.drawServer(), (*host).cutPower) }},
-	{"site power cut", func(s *simulation) { s.cutPower(s.listSite(s.drawServer().site)) }},
-	{"total power cut", func(s *simulation) { s.cutPower(s.listServers()) }},
-	{"crash at a file system call", func(s *simulation) { s.armCrash(s.drawServer().process, 30) }},
-	{"I/O error", (*simulation).injectIOError},
-	{"pause", (*simulation).injectPause},
-	{"partition", (*simulation).injectPartition},
-	{"isolated primary", (*simulation).isolatePrimary},
-	{"unreliable control messages", (*simulation).injectControlFaults},
-	{"broken connection", (*simulation).breakConnection},
-	{"stalled connection", (*simulation).stallConnection},
-	{"slow link", (*simulation).injectSlowLink},
-	{"slow disk", (*simulation).injectSlowDisk},
-	{"delayed flushes", (*simulation).injectFlushDelay},
-	{"delayed link", func(s *simulation) { s.injectLinkFault(linkFault{extraRoundTrip: s.drawSlowness()}) }},
-	{"lossy link", func(s *simulation) { s.injectLinkFault(linkFault{lossRate: 0.05}) }},
-	{"flapping", (*simulation).injectFlapping},
-	{"hung disk", func(s *simulation) { s.drawNode().disk.hungUntil = s.now + s.drawFaultDuration() }},
-	{"full disk", (*simulation).fillDisk},
-	{"empty node disk", func(s *simulation) { s.loseDisk(s.drawNode(), false) }},
-	{"old node disk", func(s *simulation) { s.loseDisk(s.drawNode(), true) }},
-	{"empty witness disk", func(s *simulation) { s.loseDisk(s.drawWitness(), false) }},
-	{"old witness disk", func(s *simulation) { s.loseDisk(s.drawWitness(), true) }},
-	{"return of the first witnesses", (*simulation).resetFirstWitnesses},
-	{"destroyed node", (*simulation).destroyNode},
-	{"outage beyond max_hold_bytes", (*simulation).outlastHold},
-	{"clock step", (*simulation).stepClock},
-	{"bit flip", (*simulation).injectBitFlip},
-	{"forged configuration", (*simulation).forgeConfigurations},
-	{"site loss and override", (*simulation).loseSite},
+	{"kill", func(s *logSimulation) { s.crashHost(s.drawServer(), (*host).killProcess) }},
+	{"power cut", func(s *logSimulation) { s.crashHost(s.drawServer(), (*host).cutPower) }},
+	{"site power cut", func(s *logSimulation) { s.cutPower(s.listSite(s.drawServer().site)) }},
+	{"total power cut", func(s *logSimulation) { s.cutPower(s.listServers()) }},
+	{"crash at a file system call", func(s *logSimulation) { s.armCrash(s.drawServer().process, 30) }},
+	{"I/O error", (*logSimulation).injectIOError},
+	{"pause", (*logSimulation).injectPause},
+	{"partition", (*logSimulation).injectPartition},
+	{"isolated primary", (*logSimulation).isolatePrimary},
+	{"unreliable control messages", (*logSimulation).injectControlFaults},
+	{"broken connection", (*logSimulation).breakConnection},
+	{"stalled connection", (*logSimulation).stallConnection},
+	{"slow link", (*logSimulation).injectSlowLink},
+	{"slow disk", (*logSimulation).injectSlowDisk},
+	{"delayed flushes", (*logSimulation).injectFlushDelay},
+	{"delayed link", func(s *logSimulation) { s.injectLinkFault(linkFault{extraRoundTrip: s.drawSlowness()}) }},
+	{"lossy link", func(s *logSimulation) { s.injectLinkFault(linkFault{lossRate: 0.05}) }},
+	{"flapping", (*logSimulation).injectFlapping},
+	{"hung disk", func(s *logSimulation) { s.drawNode().disk.hungUntil = s.now + s.drawFaultDuration() }},
+	{"full disk", (*logSimulation).fillDisk},
+	{"empty node disk", func(s *logSimulation) { s.loseDisk(s.drawNode(), false) }},
+	{"old node disk", func(s *logSimulation) { s.loseDisk(s.drawNode(), true) }},
+	{"empty witness disk", func(s *logSimulation) { s.loseDisk(s.drawWitness(), false) }},
+	{"old witness disk", func(s *logSimulation) { s.loseDisk(s.drawWitness(), true) }},
+	{"return of the first witnesses", (*logSimulation).resetFirstWitnesses},
+	{"destroyed node", (*logSimulation).destroyNode},
+	{"outage beyond max_hold_bytes", (*logSimulation).outlastHold},
+	{"clock step", (*logSimulation).stepClock},
+	{"bit flip", (*logSimulation).injectBitFlip},
+	{"forged configuration", (*logSimulation).forgeConfigurations},
+	{"site loss and override", (*logSimulation).loseSite},
 }
 
 // scheduleUndo ends a fault after a random time, or when the cluster is healed.
@@ -60,11 +60,13 @@ func (s *simulation) drawFaultDuration() time.Duration {
 	return s.drawScale(s.maxFaultDuration/200, s.maxFaultDuration)
 }
 
-func (s *simulation) getPrimaryHost() *host { return s.getMemberHost(s.getNewest().Primary().Member) }
+func (s *logSimulation) getPrimaryHost() *host {
+	return s.getMemberHost(s.getNewest().Primary().Member)
+}
 
 // drawNode prefers the nodes that matter most: the primary, the commit set and
 // a proposed one.
-func (s *simulation) drawNode() *host {
+func (s *logSimulation) drawNode() *host {
 	commitSet := drawElement(s.random, append([][]topology.Process{s.getNewest().CommitSet}, s.proposals...)...)
 	switch s.random.IntN(4) {
 	case 0:
@@ -78,7 +80,7 @@ func (s *simulation) drawNode() *host {
 
 func (s *simulation) drawWitness() *host { return drawElement(s.random, s.listHosts(kindWitness)...) }
 
-func (s *simulation) drawServer() *host {
+func (s *logSimulation) drawServer() *host {
 	if s.drawChance(s.witnessFaultShare) {
 		return s.drawWitness()
 	}
@@ -106,7 +108,7 @@ func (s *simulation) crashHost(faultTarget *host, crash func(*host)) {
 
 // cutPower may bring a host back with an old or empty disk, if the seed has
 // that fault too.
-func (s *simulation) cutPower(faultTargets []*host) {
+func (s *logSimulation) cutPower(faultTargets []*host) {
 	for _, faultTarget := range faultTargets {
 		s.crashHost(faultTarget, (*host).cutPower)
 	}
@@ -131,7 +133,7 @@ func (s *simulation) armStartupCrash(p *process) {
 	}
 }
 
-func (s *simulation) injectIOError() {
+func (s *logSimulation) injectIOError() {
 	if p := s.drawServer().process; p != nil {
 		p.failingOperation = drawElement(s.random, vfs.OperationSync, vfs.OperationSync, vfs.OperationWrite, vfs.OperationSyncDirectory, vfs.OperationRename)
 	}
@@ -147,21 +149,21 @@ func (s *simulation) scheduleLatePowerCut(faultTarget *host) {
 	})
 }
 
-func (s *simulation) injectPause() {
+func (s *logSimulation) injectPause() {
 	faultTarget := s.drawServer()
 	faultTarget.pauseProcess()
 	s.scheduleUndo(faultTarget.resumeProcess)
 }
 
 // outlastHold stops a node, preferably one with its own window, until its hold is dropped.
-func (s *simulation) outlastHold() {
+func (s *logSimulation) outlastHold() {
 	if faultTarget := s.drawHistoryKeeper(); s.getNewest().Policy.MaxHoldBytes > 0 && faultTarget != s.getPrimaryHost() {
 		faultTarget.killProcess()
 		s.scheduleUndoAfter(s.drawDuration(time.Second, 6*time.Second), faultTarget.startProcess)
 	}
 }
 
-func (s *simulation) injectPartition() {
+func (s *logSimulation) injectPartition() {
 	left := []*host{s.drawServer()}
 	switch s.random.IntN(4) {
 	case 0:
@@ -188,7 +190,7 @@ func (s *simulation) injectPartition() {
 
 // isolatePrimary lasts until after a failover, and leaves the old primary some
 // standbys and clients to mislead.
-func (s *simulation) isolatePrimary() {
+func (s *logSimulation) isolatePrimary() {
 	primary := s.getPrimaryHost()
 	side := selectElements(s.hosts, func(h *host) bool { return h == primary || h.kind != kindWitness && s.drawChance(0.3) })
 	others := selectElements(s.listOthers(side...), func(h *host) bool { return h.kind != kindClient })
@@ -196,7 +198,7 @@ func (s *simulation) isolatePrimary() {
 	s.scheduleUndoAfter(duration, s.partitionHosts(side, others))
 }
 
-func (s *simulation) injectControlFaults() {
+func (s *logSimulation) injectControlFaults() {
 	s.control = controlFaults{
 		lossRate:        drawElement(s.random, 0, 0.05, 0.3, 0.7),
 		duplicationRate: drawElement(s.random, 0, 0.05, 0.3),
@@ -209,8 +211,8 @@ func (s *simulation) injectControlFaults() {
 }
 
 // drawSocket returns either end of an established connection of a node, or nil.
-func (s *simulation) drawSocket() *socket {
-	n := s.drawNode().getNode()
+func (s *logSimulation) drawSocket() *socket {
+	n := s.getNode(s.drawNode())
 	if n == nil {
 		return nil
 	}
@@ -221,34 +223,34 @@ func (s *simulation) drawSocket() *socket {
 	return chosen
 }
 
-func (s *simulation) breakConnection() {
+func (s *logSimulation) breakConnection() {
 	if faultTarget := s.drawSocket(); faultTarget != nil {
 		faultTarget.breakConnection(s.drawChance(0.5))
 	}
 }
 
-func (s *simulation) stallConnection() {
+func (s *logSimulation) stallConnection() {
 	if faultTarget := s.drawSocket(); faultTarget != nil {
 		faultTarget.stalledUntil = min(s.now+s.drawFaultDuration(), s.faultsEndAt)
 	}
 }
 
 // injectSlowLink limits each stream toward a node, or fills its interface.
-func (s *simulation) injectSlowLink() {
+func (s *logSimulation) injectSlowLink() {
 	faultTarget := s.drawNode()
 	limit := drawElement(s.random, &faultTarget.bytesPerSecond, &faultTarget.egress.bytesPerSecond)
 	*limit = s.maxRecordBytes * drawElement(s.random, 10, 100)
 	s.scheduleUndo(func() { *limit = 0 })
 }
 
-func (s *simulation) injectSlowDisk() {
+func (s *logSimulation) injectSlowDisk() {
 	faultTarget := s.drawNode().disk
 	faultTarget.syncFactor = drawElement(s.random, 10, 100, 500)
 	s.scheduleUndo(func() { faultTarget.syncFactor = 1 })
 }
 
 // fillDisk is another program that takes the space above the reserve, or all of it.
-func (s *simulation) fillDisk() {
+func (s *logSimulation) fillDisk() {
 	faultTarget := s.drawNode()
 	filled := faultTarget.disk
 	freeBytes := drawElement(s.random, s.reserveBytes, s.reserveBytes+8<<10, 4<<10, 0)
@@ -263,12 +265,13 @@ func (s *simulation) fillDisk() {
 
 // saveImageAfterCrash keeps images that end in an unsaved tail.
 func (s *simulation) saveImageAfterCrash(h *host) {
-	if h.kind == kindNode && len(h.images) < 2 && s.isEnabled("old node disk") && !s.getNewestTimeline().getTip().hasPrefix(h.disk.durable) {
+	hasUnsavedTail := func(r *replica) bool { return !r.sim.getNewestTimeline().getTip().hasPrefix(r.getDisk().durable) }
+	if len(h.images) < 2 && s.isEnabled("old node disk") && slices.ContainsFunc(h.listReplicas(), hasUnsavedTail) {
 		h.saveImage()
 	}
 }
 
-func (s *simulation) loseDisk(faultTarget *host, restoresImage bool) {
+func (s *logSimulation) loseDisk(faultTarget *host, restoresImage bool) {
 	switch {
 	case !s.mayDestroyData(faultTarget):
 		s.count("fault was outside the fault model")
@@ -292,8 +295,8 @@ func (s *simulation) loseDisk(faultTarget *host, restoresImage bool) {
 }
 
 // resetFirstWitnesses deploys the bundles of init again, on as many of the first witnesses as the fault model allows.
-func (s *simulation) resetFirstWitnesses() {
-	for _, first := range s.getConfiguration(1).Witnesses {
+func (s *logSimulation) resetFirstWitnesses() {
+	for _, first := range s.defaultLog.getConfiguration(1).Witnesses {
 		if faultTarget := s.hostsByAddress[first.Address]; s.mayDestroyData(faultTarget) {
 			s.count("witness returned with its first disk")
 			faultTarget.wipeDisk()
@@ -304,7 +307,7 @@ func (s *simulation) resetFirstWitnesses() {
 }
 
 // destroyNode loses a machine permanently. An operator replaces it once the faults end.
-func (s *simulation) destroyNode() {
+func (s *logSimulation) destroyNode() {
 	isAnyDestroyed := slices.ContainsFunc(s.hosts, func(h *host) bool { return h.isDestroyed })
 	if faultTarget := s.drawNode(); !isAnyDestroyed && s.mayDestroyData(faultTarget) {
 		s.count("node was destroyed")
@@ -315,9 +318,9 @@ func (s *simulation) destroyNode() {
 }
 
 // injectBitFlip aims at the bytes in use, and at the last segment above all.
-func (s *simulation) injectBitFlip() {
+func (s *logSimulation) injectBitFlip() {
 	faultTarget := s.drawServer()
-	paths := faultTarget.disk.listSegmentFiles()
+	paths := s.getDisk(faultTarget).listSegmentFiles()
 	if len(paths) > 0 && s.drawChance(0.5) {
 		paths = paths[len(paths)-1:]
 	}
@@ -338,7 +341,7 @@ func (s *simulation) injectBitFlip() {
 }
 
 // loseSite takes the primary's site away, and has an operator force a failover.
-func (s *simulation) loseSite() {
+func (s *logSimulation) loseSite() {
 	faultTargets := selectElements(s.listSite(s.getPrimaryHost().site), func(h *host) bool { return h.kind == kindNode || s.drawChance(0.3) })
 	duration := s.getNewest().FailureTimeout + s.drawDuration(0, 4*time.Second)
 	if s.drawChance(0.5) {

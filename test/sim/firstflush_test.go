@@ -9,7 +9,7 @@ import (
 func TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(seed uint64) *violation {
-		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
+		c := newScenario(seed)
 		return c.catchViolation(func() {
 			chosen := newReferenceParameters()
 			useSteadyLoad(&chosen)
@@ -20,8 +20,8 @@ func TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne(t *testing.T) {
 			primary, standby := nodes[0], nodes[1]
 			c.waitFor("n1 runs", func() bool { return primary.getNode() != nil })
 			primary.disk.hungUntil = time.Hour
-			c.waitFor("n2 has flushed records", func() bool { return standby.disk.durable.getEnd().Offset > 0 })
-			damaged := standby.disk.durable
+			c.waitFor("n2 has flushed records", func() bool { return c.getDisk(standby).durable.getEnd().Offset > 0 })
+			damaged := c.getDisk(standby).durable
 			c.runFor(time.Millisecond)
 			c.writers[0].submitCall(false) // Recovery would cut off a damaged last flush.
 			c.runFor(2 * time.Second)
@@ -31,7 +31,7 @@ func TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne(t *testing.T) {
 			standby.damageEachCopy(damaged.Bytes[:16])
 			applyToEach(nodes, (*host).startProcess)
 			c.waitUntil(checkProgress, progressTimeout, 100*time.Millisecond, func() string {
-				c.confirmUnsavedDamage((*host).hasUnrepairedFault)
+				c.confirmUnsavedDamage(func(h *host) bool { return c.getReplica(h).hasUnrepairedFault() })
 				if c.getNewestTimeline().getSavedOffset() == 0 {
 					return "no append has been saved"
 				}

@@ -16,19 +16,19 @@ const forgedNumber = 1 << 30
 
 // forgeConfigurations makes each removed process offer a configuration of its own to every
 // running process that knows of its removal.
-func (s *simulation) forgeConfigurations() {
+func (s *logSimulation) forgeConfigurations() {
 	for _, target := range s.listServers() {
 		for _, forger := range s.listServers() {
-			if known := target.getConfiguration(); known != nil && !target.process.isPaused && s.isRemovedSince(forger, known) {
+			if known := s.getAppliedConfiguration(target); known != nil && !target.process.isPaused && s.isRemovedSince(forger, known) {
 				target.process.runStep(func() { s.offerForgery(forger, target, known) })
 			}
 		}
 	}
 }
 
-// getConfiguration returns what the running process has applied, or nil.
-func (h *host) getConfiguration() *topology.View {
-	if n := h.getNode(); n != nil {
+// getAppliedConfiguration returns what the running process has applied, or nil.
+func (s *logSimulation) getAppliedConfiguration(h *host) *topology.View {
+	if n := s.getNode(h); n != nil {
 		return n.core.GetView()
 	} else if w := h.getWitness(); w != nil {
 		return w.core.GetConfiguration()
@@ -36,19 +36,19 @@ func (h *host) getConfiguration() *topology.View {
 	return nil
 }
 
-func (s *simulation) isRemovedSince(h *host, known *topology.View) bool {
+func (s *logSimulation) isRemovedSince(h *host, known *topology.View) bool {
 	return known.WasRemoved(h.Name) && !slices.ContainsFunc(s.listEpochsFrom(known.Epoch), func(later *epoch) bool {
 		return later.configuration.HasProcess(h.Name, h.kind == kindWitness)
 	})
 }
 
-func (s *simulation) offerForgery(forger, target *host, known *topology.View) {
+func (s *logSimulation) offerForgery(forger, target *host, known *topology.View) {
 	s.count("removed process forged a configuration")
 	forged := *known
 	forged.Epoch = forgedNumber
 	now, peer := target.process.readClock(), wire.Peer{Endpoint: forger.Endpoint, IsWitness: forger.kind == kindWitness}
 	announce := wire.NewAnnounce(&forged)
-	if n := target.getNode(); n != nil {
+	if n := s.getNode(target); n != nil {
 		n.core.HandleControl(now, peer, &wire.Control{Announce: announce})
 		for _, message := range []wire.Message{announce, &wire.Attach{Configuration: &forged.Configuration, Cluster: &forged.Cluster}} {
 			if forger.kind == kindNode {
@@ -60,7 +60,7 @@ func (s *simulation) offerForgery(forger, target *host, known *topology.View) {
 		w.exitOnError(w.core.Step(now, peer, &wire.Control{Announce: announce}))
 		w.exitOnError(w.core.Step(now, peer, forgeSnapshot(&forged, uint64(self.ID))))
 	}
-	if actual := target.getConfiguration(); actual != nil && actual.Epoch == forgedNumber {
+	if actual := s.getAppliedConfiguration(target); actual != nil && actual.Epoch == forgedNumber {
 		s.fail(checkAuthority, "%s accepted a configuration from %s, which it knows to be removed in epoch %d", target, forger, known.Epoch)
 	}
 }

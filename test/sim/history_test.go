@@ -161,7 +161,7 @@ func TestOnlyMemberWithALongWindowStaysWhileShortWindowsHaveItsLog(t *testing.T)
 
 func TestSilentMemberStaysWithTheOnlyCopyOfALongerWindow(t *testing.T) {
 	runScenario(t, func(p *parameters) { p.policy.History.Bytes = 64 << 10 }, func(c *scenario) {
-		first := c.n6.disk.stored[0].First
+		first := c.getDisk(c.n6).stored[0].First
 		c.n6.killProcess()
 		c.writeHistory(256 << 10)
 		c.setPolicy("history_bytes", "16MiB")
@@ -224,7 +224,7 @@ func TestFollowerOfAnIdleLogOutlastsTheReleaseOfItsMarkers(t *testing.T) {
 		}
 		c.waitForCatchUp(c.n4)
 		n, offset := c.n4.getNode(), c.getNewestTimeline().getSavedOffset()
-		r := &reader{sim: c.simulation, node: n, next: offset, buffer: make([]byte, 1<<20)}
+		r := &reader{sim: c.logSimulation, node: n, next: offset, buffer: make([]byte, 1<<20)}
 		view := n.core.GetReadView(n.readClock())
 		r.cursor, _ = reads.NewCursor(n.log, &view, wire.ReadRequest{From: &offset, Follow: true})
 		c.require(r.cursor != nil && r.cursor.Seek(&view) == nil, "n4 refuses offset %d", offset)
@@ -249,7 +249,7 @@ func TestStandbyWhoseHoldIsInAFailedArchiveReturnsAndSavesWrites(t *testing.T) {
 	runScenario(t, configure, func(c *scenario) {
 		c.maxRecordBytes = 2000
 		c.n6.pauseProcess()
-		end := c.n6.disk.durable.End().Position
+		end := c.getDisk(c.n6).durable.End().Position
 		c.saveBytes(640 << 10)
 		c.runFor(4 * time.Second)
 		c.require(c.n1.getNode().first > end, "the nodes still keep the hold of n6")

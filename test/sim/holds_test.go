@@ -29,7 +29,7 @@ func (c *scenario) replaceCommitSet() (incomplete, holders []*host) {
 	c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n1.Name, Key: "sync_eligible", Value: "false"})
 	c.waitFor("n1 has left the commit set", func() bool { return !c.getNewest().IsInCommitSet(c.findMember(c.n1).ID) })
 	c.runFor(300 * time.Millisecond)
-	c.require(incomplete[0].getNode().first > c.n6.disk.durable.End().Position, "the primary has the log that n6 lacks")
+	c.require(incomplete[0].getNode().first > c.getDisk(c.n6).durable.End().Position, "the primary has the log that n6 lacks")
 	return incomplete, holders
 }
 

@@ -57,31 +57,6 @@ type host struct {
 	shippedBytes int
 	// fetchedBytes counts the history that it has received, by source.
 	fetchedBytes map[*host]int
-	// appliedEpoch is the last epoch that a witness applied, and doubtedEpoch the
-	// last in which it had reason to vote.
-	appliedEpoch, doubtedEpoch ids.Epoch
-	// lostDataIn is the epoch in which a fault last destroyed data on its disk.
-	lostDataIn ids.Epoch
-	// destroyed is the saved log that faults have taken from its disks.
-	destroyed ids.RangeSet
-	// flippedSegments is the part of destroyed that had a flipped bit. An override resets it only if no flip remains.
-	flippedSegments ids.RangeSet
-	// flippedSegmentLimit exceeds the start of each segment, saved or not, in which a bit has flipped.
-	flippedSegmentLimit ids.Position
-	// unreported is log of which the cluster knew nothing: the node brought it along when it was last admitted, or
-	// found it again on an old image. lastStored is what it had before, and isImageUnread is true until it has started on that image.
-	unreported    ids.RangeSet
-	lastStored    storedLog
-	isImageUnread bool
-	// admitted is the part of unreported that it brought along in epoch admittedIn.
-	admitted   ids.RangeSet
-	admittedIn ids.Epoch
-	admittedAt time.Duration
-	// disturbedAt is the last time at which a fault may have kept it from answering.
-	disturbedAt time.Duration
-	// removalRequestedAt and mayLoseHistory describe the latest request to remove it.
-	removalRequestedAt moment
-	mayLoseHistory     bool
 }
 
 func (s *simulation) addHost(kind hostKind, name string, site int) *host {
@@ -129,12 +104,12 @@ func (h *host) getSeeds() []wire.Endpoint {
 
 func (h *host) isRunning() bool { return h.process != nil && !h.process.hasEnded }
 
-// getNode returns the running data node, or nil.
-func (h *host) getNode() *nodeShell {
+// getShell returns the running data node, or nil.
+func (h *host) getShell() *hostShell {
 	if !h.isRunning() {
 		return nil
 	}
-	node, _ := h.process.shell.(*nodeShell)
+	node, _ := h.process.shell.(*hostShell)
 	return node
 }
 
@@ -165,6 +140,8 @@ type process struct {
 	startedAt time.Duration
 	// shell is nil on a client, and until a server has recovered its disk.
 	shell shell
+	// nodes holds each replica that a data node has opened, also those that it has closed since.
+	nodes []*nodeShell
 	// The clock is off by clockOffset, and gains driftPPM microseconds a second.
 	clockOffset time.Duration
 	driftPPM    int64
@@ -202,7 +179,7 @@ func (h *host) launchProcess() {
 	s.armStartupCrash(p)
 	h.disk.memory.SetFault(p.interceptDiskCall)
 	if h.kind == kindNode {
-		p.exitOnError(startNode(p))
+		p.exitOnError(startHostShell(p))
 	} else {
 		p.exitOnError(startWitness(p))
 	}
@@ -220,11 +197,18 @@ func (h *host) releaseProcess() {
 func (h *host) killProcess() {
 	if h.isRunning() {
 		h.sim.trace(h, "process ends")
-		h.process.hasEnded = true
+		h.process.markEnded()
 		h.disk.memory.Kill()
 		for _, open := range slices.Clone(h.process.sockets) {
 			open.close()
 		}
+	}
+}
+
+func (p *process) markEnded() {
+	p.hasEnded = true
+	for _, n := range p.nodes {
+		n.hasEnded = true
 	}
 }
 

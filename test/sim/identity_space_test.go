@@ -15,7 +15,7 @@ func TestNodeWithAFullDiskStoresANewEpochOrReportsTheFailure(t *testing.T) {
 		c.runFor(time.Second) // It frees its spare files.
 		c.fillDisk(c.n5)
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "max_record_bytes", Value: "2MiB"})
-		c.waitFor("n5 has stored the epoch", func() bool { return c.n5.disk.readStoredEpoch() == c.getNewest().Epoch })
+		c.waitFor("n5 has stored the epoch", func() bool { return c.getDisk(c.n5).readStoredEpoch() == c.getNewest().Epoch })
 
 		getError := func() string { return c.n5.getNode().getStatus().MaintenanceError }
 		c.n5.disk.memory.SetCapacity(0)

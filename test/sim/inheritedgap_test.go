@@ -24,7 +24,7 @@ func TestStandbyFetchesInheritedLogThatTheAppointeeCannotSupply(t *testing.T) {
 		}
 		c.runFor(100 * time.Millisecond)
 		applyToEach([]*host{c.n1, c.sync1, c.sync2}, (*host).killProcess)
-		paths := c.sync1.disk.listSegmentFiles()
+		paths := c.getDisk(c.sync1).listSegmentFiles()
 		c.sync1.flipBit(paths[len(paths)-2], 8*600)
 		c.sync1.startProcess()
 		c.sync1.process.runStep(c.sync1.getNode().scrubLog)

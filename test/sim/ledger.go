@@ -73,7 +73,7 @@ func listAllClaims(configuration *topology.View) (claims []claim) {
 }
 
 // selectCovered returns the saved log of set that one of claims covers now.
-func (s *simulation) selectCovered(set ids.RangeSet, claims ...claim) (covered ids.RangeSet) {
+func (s *logSimulation) selectCovered(set ids.RangeSet, claims ...claim) (covered ids.RangeSet) {
 	t := s.getNewestTimeline()
 	end := t.getTip().getEnd()
 	for _, c := range claims {
@@ -88,7 +88,7 @@ func (s *simulation) selectCovered(set ids.RangeSet, claims ...claim) (covered i
 }
 
 // selectCoveredSince returns the part of set that a window of the member at h has covered in every epoch from since on.
-func (s *simulation) selectCoveredSince(set ids.RangeSet, h *host, since ids.Epoch) ids.RangeSet {
+func (s *logSimulation) selectCoveredSince(set ids.RangeSet, h *host, since ids.Epoch) ids.RangeSet {
 	for _, e := range s.listEpochsFrom(since) {
 		set = s.selectCovered(set, listClaims(e.configuration, findMemberAt(e.configuration, h))...)
 	}
@@ -103,7 +103,7 @@ func findMemberAt(configuration *topology.View, h *host) *topology.Member {
 	return nil
 }
 
-func (s *simulation) listMemberHosts(configuration *topology.View) (hosts []*host) {
+func (s *logSimulation) listMemberHosts(configuration *topology.View) (hosts []*host) {
 	for _, member := range configuration.Members {
 		hosts = append(hosts, s.hostsByAddress[member.Address])
 	}
@@ -111,7 +111,7 @@ func (s *simulation) listMemberHosts(configuration *topology.View) (hosts []*hos
 }
 
 // findRecords returns the first saved batch in set that has a record, or nil.
-func (s *simulation) findRecords(set ids.RangeSet) *batch {
+func (s *logSimulation) findRecords(set ids.RangeSet) *batch {
 	t := s.getNewestTimeline()
 	for _, r := range set {
 		index := sort.Search(len(t.batches), func(index int) bool {
@@ -126,7 +126,7 @@ func (s *simulation) findRecords(set ids.RangeSet) *batch {
 }
 
 // getStoredCopy returns the saved log that the disk has flushed, whether or not a process runs on it.
-func (s *simulation) getStoredCopy(d *disk) ids.RangeSet {
+func (s *logSimulation) getStoredCopy(d *diskLog) ids.RangeSet {
 	t, saved := s.getNewestTimeline(), d.lastDurable
 	for saved != nil && !t.contains(saved) {
 		saved = saved.parent
@@ -135,16 +135,16 @@ func (s *simulation) getStoredCopy(d *disk) ids.RangeSet {
 }
 
 // getCopy is getStoredCopy without the segments that have a flipped bit.
-func (s *simulation) getCopy(h *host) ids.RangeSet {
-	return s.getStoredCopy(h.disk).Subtract(s.getFlipped(h))
+func (s *logSimulation) getCopy(h *host) ids.RangeSet {
+	return s.getStoredCopy(s.getDisk(h)).Subtract(s.getFlipped(h))
 }
 
 // getFlipped returns the segments in which a read now finds a flipped bit.
-func (s *simulation) getFlipped(h *host) (flipped ids.RangeSet) {
-	if !h.hasFlippedBit() {
+func (s *logSimulation) getFlipped(h *host) (flipped ids.RangeSet) {
+	if !s.getReplica(h).hasFlippedBit() {
 		return nil
 	}
-	for _, flip := range h.disk.flips {
+	for _, flip := range s.getDisk(h).flips {
 		if h.disk.readByte(flip.path, flip.offset) == int(flip.value) {
 			flipped = flipped.Union(s.findDamagedSegment(flip))
 		}
@@ -153,7 +153,7 @@ func (s *simulation) getFlipped(h *host) (flipped ids.RangeSet) {
 }
 
 // findDamagedSegment returns nil if the bit is in the index that follows a segment's batches.
-func (s *simulation) findDamagedSegment(flip bitFlip) ids.RangeSet {
+func (s *logSimulation) findDamagedSegment(flip bitFlip) ids.RangeSet {
 	if segment := s.findSegmentRange(flip.path); flip.offset < segment.CountBytes() {
 		return segment
 	}
@@ -161,7 +161,7 @@ func (s *simulation) findDamagedSegment(flip bitFlip) ids.RangeSet {
 }
 
 // findSegmentRange returns the log of the segment file at path, or nil for any other file. An unfinished segment has no end.
-func (s *simulation) findSegmentRange(path string) ids.RangeSet {
+func (s *logSimulation) findSegmentRange(path string) ids.RangeSet {
 	t := s.getNewestTimeline()
 	digits, _, _ := strings.Cut(filepath.Base(path), "-")
 	start, err := strconv.ParseUint(digits, 16, 64)
@@ -177,12 +177,12 @@ func (s *simulation) findSegmentRange(path string) ids.RangeSet {
 }
 
 // getArchivedCopy returns the saved log that the store has intact, if configuration has an archive.
-func (s *simulation) getArchivedCopy(configuration *topology.View) ids.RangeSet {
+func (s *logSimulation) getArchivedCopy(configuration *topology.View) ids.RangeSet {
 	if configuration.Policy.Archive.URL == "" {
 		return nil
 	}
 	var ranges []ids.Range
-	for _, segment := range s.store.segments {
+	for _, segment := range s.objects.segments {
 		if s.getNewestTimeline().contains(s.batches[batchKey{segment.End.Position, segment.Checksum}]) {
 			ranges = append(ranges, ids.Range{First: segment.Start, End: segment.End})
 		}
@@ -191,7 +191,7 @@ func (s *simulation) getArchivedCopy(configuration *topology.View) ids.RangeSet 
 }
 
 // selectGone returns the part of set that no holder of configuration has.
-func (s *simulation) selectGone(set ids.RangeSet, configuration *topology.View) ids.RangeSet {
+func (s *logSimulation) selectGone(set ids.RangeSet, configuration *topology.View) ids.RangeSet {
 	for _, h := range s.listMemberHosts(configuration) {
 		if len(set) > 0 {
 			set = set.Subtract(s.getCopy(h))
@@ -204,40 +204,40 @@ func (s *simulation) selectGone(set ids.RangeSet, configuration *topology.View) 
 }
 
 // selectUnknown returns the part of set that no holder has, other than a member whose restart has found it again, and that has yet to report it.
-func (s *simulation) selectUnknown(set ids.RangeSet) ids.RangeSet {
+func (s *logSimulation) selectUnknown(set ids.RangeSet) ids.RangeSet {
 	for _, h := range s.listMemberHosts(s.getNewest()) {
-		set = set.Subtract(s.getCopy(h).Subtract(h.unreported.Subtract(h.admitted)))
+		set = set.Subtract(s.getCopy(h).Subtract(s.getReplica(h).unreported.Subtract(s.getReplica(h).admitted)))
 	}
 	return set.Subtract(s.getArchivedCopy(s.getNewest()))
 }
 
 // getDestroyed returns the log that faults took from h, and that it has not copied again.
-func (s *simulation) getDestroyed(h *host) ids.RangeSet {
-	if len(h.destroyed) == 0 {
+func (s *logSimulation) getDestroyed(h *host) ids.RangeSet {
+	if len(s.getReplica(h).destroyed) == 0 {
 		return s.getFlipped(h)
 	}
-	return h.destroyed.Subtract(s.getCopy(h)).Union(s.getFlipped(h))
+	return s.getReplica(h).destroyed.Subtract(s.getCopy(h)).Union(s.getFlipped(h))
 }
 
-func (s *simulation) getAllDestroyed() (destroyed ids.RangeSet) {
+func (s *logSimulation) getAllDestroyed() (destroyed ids.RangeSet) {
 	for _, h := range s.hosts {
 		destroyed = destroyed.Union(s.getDestroyed(h))
 	}
-	return destroyed.Union(s.store.destroyed)
+	return destroyed.Union(s.objects.destroyed)
 }
 
 // recordDestruction runs after a fault has taken destroyed from the disk of h.
-func (s *simulation) recordDestruction(h *host, destroyed ids.RangeSet) {
-	h.destroyed = h.destroyed.Union(destroyed)
+func (s *logSimulation) recordDestruction(h *host, destroyed ids.RangeSet) {
+	s.getReplica(h).destroyed = s.getReplica(h).destroyed.Union(destroyed)
 	s.ledger.gone = s.ledger.gone.Union(s.selectUnknown(destroyed))
-	s.ledger.causes.recordFault(h, destroyed)
+	s.ledger.causes.recordFault(s.getReplica(h), destroyed)
 	if s.findMember(h) != nil {
-		s.recordLoss(s.selectGone(destroyed, s.getNewest()).Subtract(h.getUnknownTo(s.getPrimaryHost())), s.getNewest())
+		s.recordLoss(s.selectGone(destroyed, s.getNewest()).Subtract(s.getReplica(h).getUnknownTo(s.getPrimaryHost())), s.getNewest())
 	}
 }
 
 // recordLoss runs when gone has lost its last copy for a valid cause.
-func (s *simulation) recordLoss(gone ids.RangeSet, configuration *topology.View) {
+func (s *logSimulation) recordLoss(gone ids.RangeSet, configuration *topology.View) {
 	s.ledger.gone = s.ledger.gone.Union(gone)
 	if covered := s.selectCovered(gone, listAllClaims(configuration)...); s.findRecords(covered) != nil {
 		s.count("covered log lost its last copy")
@@ -252,7 +252,7 @@ func (s *simulation) recordLoss(gone ids.RangeSet, configuration *topology.View)
 }
 
 // updateLedger runs when change has made next the newest configuration.
-func (s *simulation) updateLedger(previous, next *topology.View, change topology.Change) {
+func (s *logSimulation) updateLedger(previous, next *topology.View, change topology.Change) {
 	l := &s.ledger
 	maps.DeleteFunc(l.lost, func(window topology.HistoryWindow, _ ids.RangeSet) bool {
 		return !slices.ContainsFunc(listAllClaims(next), func(c claim) bool { return c.window == window })
@@ -260,8 +260,8 @@ func (s *simulation) updateLedger(previous, next *topology.View, change topology
 	l.recorded = l.recorded.Subtract(change.Restored).Union(next.GetLostRanges())
 	for _, member := range next.Members {
 		if h := s.hostsByAddress[member.Address]; findMemberAt(previous, h) == nil {
-			h.admitted, h.admittedIn, h.admittedAt = s.getCopy(h), next.Epoch, s.now
-			h.unreported = h.admitted
+			s.getReplica(h).admitted, s.getReplica(h).admittedIn, s.getReplica(h).admittedAt = s.getCopy(h), next.Epoch, s.now
+			s.getReplica(h).unreported = s.getReplica(h).admitted
 		}
 	}
 	s.recordUnnamedRelease(previous, change)

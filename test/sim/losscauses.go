@@ -13,8 +13,8 @@ const maxReportAge = 3 * time.Second
 // lossCauses holds the log whose loss has a cause: a fault that destroyed that very log, a stated limit, or an operator's permission.
 type lossCauses struct {
 	// excused is the log that went at a limit or with permission, or that the last report of a destroyed disk may list.
-	excused ids.RangeSet
-	hosts   map[*host]*releasedLog
+	excused  ids.RangeSet
+	replicas map[*replica]*releasedLog
 }
 
 // releasedLog is the intact log that one host has released.
@@ -30,52 +30,52 @@ type release struct {
 	at     time.Duration
 }
 
-func (c *lossCauses) getReleasedLog(h *host) *releasedLog {
-	if c.hosts == nil {
-		c.hosts = map[*host]*releasedLog{}
+func (c *lossCauses) getReleasedLog(r *replica) *releasedLog {
+	if c.replicas == nil {
+		c.replicas = map[*replica]*releasedLog{}
 	}
-	if c.hosts[h] == nil {
-		c.hosts[h] = &releasedLog{}
+	if c.replicas[r] == nil {
+		c.replicas[r] = &releasedLog{}
 	}
-	return c.hosts[h]
+	return c.replicas[r]
 }
 
-func (c *lossCauses) recordRelease(h *host, ranges ids.RangeSet) {
-	released := c.getReleasedLog(h)
-	released.sinceFault, released.unreported = released.sinceFault.Union(ranges), append(released.unreported, release{ranges, h.sim.now})
+func (c *lossCauses) recordRelease(r *replica, ranges ids.RangeSet) {
+	released := c.getReleasedLog(r)
+	released.sinceFault, released.unreported = released.sinceFault.Union(ranges), append(released.unreported, release{ranges, r.sim.now})
 }
 
-// recordFault runs after a fault has taken destroyed from the disk of h.
-func (c *lossCauses) recordFault(h *host, destroyed ids.RangeSet) {
-	released := c.getReleasedLog(h)
+// recordFault runs after a fault has taken destroyed from the disk of r.
+func (c *lossCauses) recordFault(r *replica, destroyed ids.RangeSet) {
+	released := c.getReleasedLog(r)
 	released.sinceFault = released.sinceFault.Subtract(destroyed)
-	c.excuseLastReport(h)
+	c.excuseLastReport(r)
 }
 
-// excuseLastReport runs when the disk of h is gone. Nothing then says that it had released log of its last report.
-func (c *lossCauses) excuseLastReport(h *host) {
-	for _, unreported := range c.getReleasedLog(h).unreported {
+// excuseLastReport runs when the disk of r is gone. Nothing then says that it had released log of its last report.
+func (c *lossCauses) excuseLastReport(r *replica) {
+	for _, unreported := range c.getReleasedLog(r).unreported {
 		c.excused = c.excused.Union(unreported.ranges)
 	}
 }
 
 // forgetReportedReleases runs periodically for each member.
-func (c *lossCauses) forgetReportedReleases(h *host) {
-	if since := h.sim.now - maxReportAge; h.isReachableSince(since) {
-		released := c.getReleasedLog(h)
+func (c *lossCauses) forgetReportedReleases(r *replica) {
+	if since := r.sim.now - maxReportAge; r.isReachableSince(since) {
+		released := c.getReleasedLog(r)
 		released.unreported = slices.DeleteFunc(released.unreported, func(old release) bool { return old.at < since })
 	}
 }
 
-// getUnrepaired returns the log that faults took from h, and that it has not had since.
-func (c *lossCauses) getUnrepaired(h *host) ids.RangeSet {
-	return h.destroyed.Subtract(c.getReleasedLog(h).sinceFault).Subtract(h.sim.getCopy(h))
+// getUnrepaired returns the log that faults took from r, and that it has not had since.
+func (c *lossCauses) getUnrepaired(r *replica) ids.RangeSet {
+	return r.destroyed.Subtract(c.getReleasedLog(r).sinceFault).Subtract(r.sim.getCopy(r.host))
 }
 
 // selectUnexplained returns the part of lost that has no cause.
-func (s *simulation) selectUnexplained(lost ids.RangeSet) ids.RangeSet {
+func (s *logSimulation) selectUnexplained(lost ids.RangeSet) ids.RangeSet {
 	for _, h := range s.listHosts(kindNode) {
-		lost = lost.Subtract(s.ledger.causes.getUnrepaired(h))
+		lost = lost.Subtract(s.ledger.causes.getUnrepaired(s.getReplica(h)))
 	}
-	return lost.Subtract(s.store.destroyed).Subtract(s.ledger.causes.excused)
+	return lost.Subtract(s.objects.destroyed).Subtract(s.ledger.causes.excused)
 }

@@ -14,14 +14,14 @@ func TestRemovedStandbyHoldsNoLogAfterFailover(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
 		c.n4.cutPower()
 		c.runFor(5 * time.Second)
-		held := c.n4.disk.durable.End().Position
+		held := c.getDisk(c.n4).durable.End().Position
 		c.require(c.sync1.getNode().first <= held, "a synchronous standby does not hold log for n4")
 		c.removeStandby(c.n4)
 		c.n1.killProcess()
 		c.waitForWrites()
 		for _, h := range []*host{c.sync1, c.sync2, c.n5, c.n6} {
 			c.waitFor(h.label+" has deleted the log that n4 lacks", func() bool {
-				return h.getNode().first > held && len(h.disk.listSegmentFiles()) == len(h.getNode().log.ListSegments())
+				return h.getNode().first > held && len(c.getDisk(h).listSegmentFiles()) == len(h.getNode().log.ListSegments())
 			})
 		}
 	})
@@ -51,7 +51,7 @@ func TestRemovalFreesTheDiskThatAStuckStandbyFilled(t *testing.T) {
 		c.waitFor("appends are refused for lack of space", func() bool { return c.counts["append result: disk_full"] > 0 })
 		c.removeStandby(c.n4)
 		c.waitForWrites()
-		c.waitFor("n1 has stored the new epoch", func() bool { return c.n1.disk.reportedEpoch == c.getNewest().Epoch })
+		c.waitFor("n1 has stored the new epoch", func() bool { return c.getDisk(c.n1).reportedEpoch == c.getNewest().Epoch })
 		c.require(c.n1.startCount == 1 && c.getPrimaryHost() == c.n1, "n1 restarted or was deposed")
 	})
 }
@@ -69,7 +69,7 @@ func TestInterruptedCopyOverASlowLinkResumes(t *testing.T) {
 		status := added.getNode().getStatus()
 		c.require(status.Readable && !status.Backfill.IsComplete && status.Backfill.RemainingBytes > 1<<20 && status.Backfill.BytesPerSecond > 0, "the status of n7 is %+v", status)
 
-		copied, first := added.disk.durable, added.getNode().first
+		copied, first := c.getDisk(added).durable, added.getNode().first
 		c.require(copied != nil, "n7 has flushed no log")
 		added.cutPower()
 		added.startProcess()
@@ -97,7 +97,7 @@ func TestRemovingAStandbyThatHoldsThousandsOfSegments(t *testing.T) {
 		c.require(c.findStandbyStatus(c.n4) == nil && segmentCount < 200, "n1 still retains %d segments", segmentCount)
 		c.waitFor("the files are deleted", func() bool {
 			c.runFor(100 * time.Millisecond)
-			return len(c.n1.disk.listSegmentFiles()) < 200
+			return len(c.getDisk(c.n1).listSegmentFiles()) < 200
 		})
 		c.require(c.measureWorstPause(since) <= maxPause, "a write waited for %v", c.measureWorstPause(since))
 	})

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/node/frames"
 	"github.com/epochlog/epochlog/internal/node/replication"
-	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -15,13 +14,15 @@ import (
 
 // nodeShell drives a replication.Node by the calling rules of package node.
 type nodeShell struct {
-	*process
-	core *replication.Node
-	log  *wal.Log
-	// secondLog is nil unless parameters.hasSecondLog.
-	secondLog *wal.Log
+	*hostShell
+	sim         *logSimulation
+	replica     *replica
+	incarnation ids.Incarnation
+	// hasEnded is true once the replica is closed, or its process has ended.
+	hasEnded bool
+	core     *replication.Node
+	log      *wal.Log
 	flusher
-	networkScheduler
 	disk             replication.Disk
 	encoder          frames.Encoder
 	ready            replication.Ready
@@ -32,35 +33,21 @@ type nodeShell struct {
 	chargeObservation
 }
 
-func startNode(p *process) error {
-	s, memory := p.sim, p.host.disk.memory
-	store, err := wal.OpenStore(wal.Options{FS: memory, Directory: dataDirectory, CacheBytes: s.cacheBytes, ReserveBytes: s.reserveBytes, JournalBytes: s.journalBytes})
+// openNode starts the replica of log.
+func (p *hostShell) openNode(log *wal.Log, incarnation ids.Incarnation) error {
+	s := p.sim.findLog(log.GetID())
+	identity, err := p.identities.GetIdentity(s.id)
 	if err != nil {
 		return err
 	}
-	identities, err := replication.LoadIdentity(store, clusterID, p.host.Name, ids.DiskID("disk-"+p.boot))
-	if err != nil || p.hasEnded {
-		return err
-	}
-	log := store.ListLogs()[0]
-	identity, err := identities.GetIdentity(log.GetID())
-	if err != nil {
-		return err
-	}
-	n := &nodeShell{process: p, log: log, disk: replication.Disk{Log: log, Identities: identities}, encoder: frames.Encoder{Log: log}}
-	if s.hasSecondLog {
-		if err := n.openSecondLog(store); err != nil || p.hasEnded {
-			return err
-		}
-		p.repeat(300*time.Millisecond, n.changeSecondLog)
-	}
-	n.disk.Archive = n.newArchiveAccess()
+	n := &nodeShell{hostShell: p, sim: s, replica: s.getReplica(p.host), incarnation: incarnation, log: log, encoder: frames.Encoder{Log: log}}
+	n.disk = replication.Disk{Log: log, Identities: p.identities, Archive: n.newArchiveAccess()}
 	n.core = replication.NewNode(replication.Options{
 		Self:               p.host.Endpoint,
 		Boot:               p.boot,
-		Disk:               identities.GetDiskID(),
+		Disk:               p.identities.GetDiskID(),
 		Identity:           identity,
-		Incarnation:        ids.Incarnation(p.host.startCount), // Not 0, so that code which drops it fails.
+		Incarnation:        incarnation,
 		Cluster:            identity.ClusterRecord,
 		Witnesses:          p.host.getSeeds(),
 		Log:                log,
@@ -69,16 +56,38 @@ func startNode(p *process) error {
 		CreditBytes:        s.creditBytes,
 		Logger:             s.newLogger(p.host),
 	}, p.readClock())
-	n.scheduler = traffic.NewScheduler(traffic.Network)
-	p.shell, s.nodesByBoot[p.boot] = n, n
+	p.nodes, n.replica.node, s.openings[opening{p.boot, incarnation}] = append(p.nodes, n), n, n
 	n.checkRecovery()
 
-	p.repeat(replication.TickInterval, n.tick)
-	p.repeat(s.scrubInterval, n.scrubLog)
-	p.scheduleSoon(n.maintainLog)
-	p.scheduleSoon(n.recheckDamage)
+	n.repeat(replication.TickInterval, n.tick)
+	n.repeat(s.scrubInterval, n.scrubLog)
+	n.scheduleSoon(n.maintainLog)
+	n.scheduleSoon(n.recheckDamage)
 	return nil
 }
+
+// bindEvent returns an event that does nothing once the replica is closed.
+func (n *nodeShell) bindEvent(run func()) func() {
+	return func() {
+		if !n.hasEnded {
+			run()
+		}
+	}
+}
+
+func (n *nodeShell) schedule(delay time.Duration, run func()) {
+	n.process.schedule(delay, n.bindEvent(run))
+}
+
+func (n *nodeShell) scheduleSoon(run func()) { n.process.scheduleSoon(n.bindEvent(run)) }
+
+func (n *nodeShell) runStep(run func()) { n.process.runStep(n.bindEvent(run)) }
+
+func (n *nodeShell) repeat(interval time.Duration, run func()) {
+	n.process.repeat(interval, n.bindEvent(run))
+}
+
+func (n *nodeShell) getDisk() *diskLog { return n.replica.getDisk() }
 
 // tick skips ticks while the node is idle, as package node does.
 func (n *nodeShell) tick() {
@@ -104,17 +113,6 @@ func (n *nodeShell) handleControl(from *host, message *wire.Control) {
 		if n.checkState(); n.getStatus().Report.Confirmed {
 			n.checkMembership("calls its membership confirmed")
 		}
-	}
-}
-
-// finishStep acts on the replica's output once the checks have seen the step. Sometimes
-// it lets more events come first, as a busy host does.
-func (n *nodeShell) finishStep() {
-	if n.host.streams.wakeups.drawChance(0.05) {
-		n.checkState()
-		n.scheduleSoon(func() {})
-	} else {
-		n.handleReady()
 	}
 }
 

@@ -38,7 +38,7 @@ func (o *operation) isDenied() bool {
 }
 
 // submitChange sends a change to a running witness.
-func (s *simulation) submitChange(target *host, change topology.Change) *operation {
+func (s *logSimulation) submitChange(target *host, change topology.Change) *operation {
 	change.Request, change.Actor = ids.RequestID("request-"+strconv.Itoa(len(s.operations))), "operator"
 	submitted := &operation{change: change, disks: s.surveyDisks()}
 	s.operations[change.Request] = submitted
@@ -46,7 +46,7 @@ func (s *simulation) submitChange(target *host, change topology.Change) *operati
 	return submitted
 }
 
-func (s *simulation) submitOperation(target *host, submitted *operation) {
+func (s *logSimulation) submitOperation(target *host, submitted *operation) {
 	w, change := target.getWitness(), submitted.change
 	submitted.submissionCount++
 	s.trace(target, "is asked to %s %s%s%s %s %s (%s)", change.Kind, change.Name, change.Member.Name, change.Witness.Name, change.Key, change.Value, change.Request)
@@ -64,7 +64,7 @@ func (s *simulation) submitOperation(target *host, submitted *operation) {
 	})
 }
 
-func (s *simulation) checkAnswer(w *witnessShell, answered *operation, epochAtStart ids.Epoch) {
+func (s *logSimulation) checkAnswer(w *witnessShell, answered *operation, epochAtStart ids.Epoch) {
 	if current := answered.result.Current; current != nil {
 		s.checkConfiguration(w.process, current)
 		if current.Epoch < epochAtStart {
@@ -82,7 +82,7 @@ func (s *simulation) checkAnswer(w *witnessShell, answered *operation, epochAtSt
 }
 
 // checkOperation runs when a change is committed.
-func (s *simulation) checkOperation(change topology.Change) {
+func (s *logSimulation) checkOperation(change topology.Change) {
 	if change.Kind.GetOrigin() != topology.OriginOperator {
 		return
 	}
@@ -99,7 +99,7 @@ func (s *simulation) drawRunningWitness() *host {
 
 // submitAnywhere sends a change to a random witness, and sometimes repeats it
 // at another, as a client does after a timeout.
-func (s *simulation) submitAnywhere(change topology.Change) {
+func (s *logSimulation) submitAnywhere(change topology.Change) {
 	target := s.drawRunningWitness()
 	if target == nil {
 		return
@@ -116,7 +116,7 @@ func (s *simulation) submitAnywhere(change topology.Change) {
 }
 
 // attachCopies adds the reports of the nodes that answer, as the witness's HTTP server does.
-func (s *simulation) attachCopies(change topology.Change) topology.Change {
+func (s *logSimulation) attachCopies(change topology.Change) topology.Change {
 	newest := s.getNewest()
 	subject, isFound := newest.FindHistorySubject(change)
 	if !isFound {
@@ -127,7 +127,7 @@ func (s *simulation) attachCopies(change topology.Change) topology.Change {
 	}
 	var copies, views []topology.Copy
 	for _, member := range newest.Members {
-		n := s.getMemberHost(member.ID).getNode()
+		n := s.getNode(s.getMemberHost(member.ID))
 		if n == nil || n.isPaused {
 			continue
 		}
@@ -159,22 +159,22 @@ func (s *simulation) attachCopies(change topology.Change) topology.Change {
 
 // operatorActions are the actions that an operator may take. Each seed enables some.
 var operatorActions = []action{
-	{"add standby", (*simulation).addStandby},
-	{"remove member", func(s *simulation) { s.changeMember(topology.KindRemoveStandby, s.drawNode()) }},
-	{"resync member", func(s *simulation) { s.changeMember(topology.KindResyncStandby, s.drawNode()) }},
-	{"retire primary", func(s *simulation) { s.changeMember(topology.KindRemoveStandby, s.getPrimaryHost()) }},
-	{"switchover", func(s *simulation) { s.changeMember(topology.KindRequestSwitchover, s.drawNode()) }},
-	{"change member with its own window", (*simulation).changeHistoryKeeper},
-	{"set member", (*simulation).setMember},
-	{"set sync_standbys", (*simulation).setSyncStandbys},
-	{"set policy", (*simulation).setPolicy},
-	{"trim", (*simulation).trimLog},
-	{"pause failover", (*simulation).pauseFailover},
-	{"add witness", (*simulation).addWitness},
-	{"remove witness", (*simulation).removeWitness},
+	{"add standby", (*logSimulation).addStandby},
+	{"remove member", func(s *logSimulation) { s.changeMember(topology.KindRemoveStandby, s.drawNode()) }},
+	{"resync member", func(s *logSimulation) { s.changeMember(topology.KindResyncStandby, s.drawNode()) }},
+	{"retire primary", func(s *logSimulation) { s.changeMember(topology.KindRemoveStandby, s.getPrimaryHost()) }},
+	{"switchover", func(s *logSimulation) { s.changeMember(topology.KindRequestSwitchover, s.drawNode()) }},
+	{"change member with its own window", (*logSimulation).changeHistoryKeeper},
+	{"set member", (*logSimulation).setMember},
+	{"set sync_standbys", (*logSimulation).setSyncStandbys},
+	{"set policy", (*logSimulation).setPolicy},
+	{"trim", (*logSimulation).trimLog},
+	{"pause failover", (*logSimulation).pauseFailover},
+	{"add witness", (*logSimulation).addWitness},
+	{"remove witness", (*logSimulation).removeWitness},
 }
 
-func (s *simulation) changeMember(kind topology.Kind, target *host) {
+func (s *logSimulation) changeMember(kind topology.Kind, target *host) {
 	s.submitAnywhere(topology.Change{Kind: kind, Name: target.Name})
 }
 
@@ -188,7 +188,7 @@ func (h *host) describeWitness() topology.Witness {
 
 // addStandby adds a new node, a removed one with its old disk, or a new machine
 // under the name of a removed one that may still be running.
-func (s *simulation) addStandby() {
+func (s *logSimulation) addStandby() {
 	nodes := s.listHosts(kindNode)
 	added := drawElement(s.random, selectElements(nodes, func(h *host) bool { return s.getNewest().FindMemberByName(h.Name) == nil })...)
 	if len(nodes) < maxNodeHosts && (added == nil || s.drawChance(0.5)) {
@@ -209,7 +209,7 @@ func (s *simulation) addStandby() {
 	}
 }
 
-func (s *simulation) setMember() {
+func (s *logSimulation) setMember() {
 	change := topology.Change{Kind: topology.KindSetMember, Name: s.drawNode().Name, Key: "sync_eligible", Value: drawElement(s.random, "true", "true", "false")}
 	if s.drawChance(0.4) {
 		change.Key, change.Value = "history", drawElement(s.random, "default", "default", "8KiB", "64KiB", "until_trim", "5s", "1h")
@@ -218,14 +218,14 @@ func (s *simulation) setMember() {
 }
 
 // drawHistoryKeeper returns a member that has its own window, or else any node.
-func (s *simulation) drawHistoryKeeper() *host {
+func (s *logSimulation) drawHistoryKeeper() *host {
 	if keepers := selectElements(s.getNewest().Members, func(member topology.Member) bool { return member.History != nil }); len(keepers) > 0 {
 		return s.getMemberHost(drawElement(s.random, keepers...).ID)
 	}
 	return s.drawNode()
 }
 
-func (s *simulation) changeHistoryKeeper() {
+func (s *logSimulation) changeHistoryKeeper() {
 	change := topology.Change{Kind: drawElement(s.random, topology.KindRemoveStandby, topology.KindResyncStandby, topology.KindSetMember), Name: s.drawHistoryKeeper().Name}
 	if change.Kind == topology.KindSetMember {
 		change.Key, change.Value = "history", drawElement(s.random, "default", "4KiB", "2s")
@@ -233,7 +233,7 @@ func (s *simulation) changeHistoryKeeper() {
 	s.submitAnywhere(change)
 }
 
-func (s *simulation) setSyncStandbys() {
+func (s *logSimulation) setSyncStandbys() {
 	count := s.random.IntN(4)
 	s.mayHaveSingleCopy = s.mayHaveSingleCopy || count == 0 && !s.hasLostDisk
 	if count > 0 || s.mayHaveSingleCopy {
@@ -241,7 +241,7 @@ func (s *simulation) setSyncStandbys() {
 	}
 }
 
-func (s *simulation) setPolicy() {
+func (s *logSimulation) setPolicy() {
 	setting := drawElement(s.random, [][2]string{
 		{"sync_timeout", "200ms"}, {"sync_timeout", "1s"}, {"failure_timeout", "300ms"}, {"failure_timeout", "2s"},
 		{"history_bytes", "1B"}, {"history_bytes", "16KiB"}, {"history_age", "2s"}, {"history_until_trim", "true"},
@@ -252,17 +252,17 @@ func (s *simulation) setPolicy() {
 	s.submitAnywhere(topology.Change{Kind: topology.KindSetPolicy, Key: setting[0], Value: setting[1]})
 }
 
-func (s *simulation) trimLog() {
+func (s *logSimulation) trimLog() {
 	offset := s.getNewestTimeline().getSavedOffset() + 2
 	s.submitAnywhere(topology.Change{Kind: topology.KindTrim, Offset: offset - min(offset, ids.Offset(s.random.IntN(50)))})
 }
 
-func (s *simulation) pauseFailover() {
+func (s *logSimulation) pauseFailover() {
 	until := startTime.Add(s.now + s.drawDuration(0, 5*time.Second))
 	s.submitAnywhere(topology.Change{Kind: topology.KindPauseFailover, Until: until})
 }
 
-func (s *simulation) addWitness() {
+func (s *logSimulation) addWitness() {
 	witnesses := s.listHosts(kindWitness)
 	added := drawElement(s.random, selectElements(witnesses, func(h *host) bool { return s.getNewest().FindWitnessByName(h.Name) == nil })...)
 	if len(witnesses) < maxWitnessHosts && (added == nil || s.drawChance(0.5)) {
@@ -277,9 +277,9 @@ func (s *simulation) addWitness() {
 
 // removeWitness is tied to an epoch, so that the fault model can tell when it
 // can no longer take effect.
-func (s *simulation) removeWitness() {
+func (s *logSimulation) removeWitness() {
 	newest := s.getNewest()
-	if !slices.ContainsFunc(newest.Witnesses, func(w topology.Witness) bool { return s.hostsByAddress[w.Address].disk.hasRegressed }) {
+	if !slices.ContainsFunc(newest.Witnesses, func(w topology.Witness) bool { return s.hostsByAddress[w.Address].disk.hasWitnessRegressed }) {
 		s.witnessRemovalEpoch = newest.Epoch
 		s.submitAnywhere(topology.Change{Kind: topology.KindRemoveWitness, Name: drawElement(s.random, newest.Witnesses...).Name, IfEpoch: newest.Epoch})
 	}
@@ -287,7 +287,7 @@ func (s *simulation) removeWitness() {
 
 // overrideFailover keeps trying for a while, since the witnesses refuse it
 // unless a majority finds the primary unreachable.
-func (s *simulation) overrideFailover(kind topology.Kind) {
+func (s *logSimulation) overrideFailover(kind topology.Kind) {
 	term := s.getNewest().Term
 	for attempt := range 4 {
 		s.schedule(time.Duration(attempt)*s.getNewest().FailureTimeout/2, func() {

@@ -28,7 +28,7 @@ func (c *scenario) hideTermStart() {
 	c.n4.flipBit(dataDirectory+"/log/doublewrite", 8*envelope.HeaderSize) // Its flush mark has the start of the last term.
 	segments := log.ListSegments()
 	c.n4.killProcess()
-	for index, path := range slices.Backward(c.n4.disk.listSegmentFiles()) {
+	for index, path := range slices.Backward(c.getDisk(c.n4).listSegmentFiles()) {
 		if start := segments[index].Position; start <= marker.Position {
 			c.n4.flipBit(path, 8*int64(marker.Position-start))
 			break

@@ -75,7 +75,7 @@ func (s *simulation) scheduleAction(planned plannedAction) {
 		if !s.isHealed {
 			s.trace(nil, "action: %s", planned.Action.name)
 			s.count("action: " + planned.Action.name)
-			s.runWithStream(deriveStream(planned.Seed, "action"), func() { planned.Action.run(s) })
+			s.runWithStream(deriveStream(planned.Seed, "action"), func() { planned.Action.run(s.defaultLog) })
 		}
 	})
 }

@@ -106,7 +106,7 @@ func recordActions(t *testing.T, seed uint64, hasUnrelatedDraws bool) (actions [
 	drawUnrelated()
 	plan := drawPlan(seed, drawParameters(seed))
 	for index, planned := range plan.Actions {
-		plan.Actions[index].Action.run = func(s *simulation) {
+		plan.Actions[index].Action.run = func(s *logSimulation) {
 			actions = append(actions, fmt.Sprint(s.now, planned.Action.name, s.random.Uint64()))
 			planned.Action.run(s)
 		}

@@ -31,7 +31,7 @@ func (s *simulation) healCluster() {
 		if p := h.process; p != nil {
 			p.crash, p.failingOperation = nil, ""
 		}
-		if h.kind == kindNode && s.findMember(h) == nil && s.drawChance(0.5) {
+		if h.kind == kindNode && s.defaultLog.findMember(h) == nil && s.drawChance(0.5) {
 			h.cutPower()
 		}
 	}
@@ -47,7 +47,9 @@ func (s *simulation) waitUntil(failed check, timeout, interval time.Duration, fi
 		}
 		// A store stays slow after the faults end, so its backlog may take any time. Nothing else may.
 		if isArchiving := failed == checkProgress && s.now < s.store.extendedAt+10*time.Second && s.isReplicationSettled; s.now >= deadline && !isArchiving {
-			s.traceStatus()
+			for _, log := range s.logs {
+				log.traceStatus()
+			}
 			s.fail(failed, "after %v, %s", timeout, problem)
 		}
 	}
@@ -59,21 +61,33 @@ func (s *simulation) checkProgress() {
 	healedAt := s.now
 	s.isLoadEnabled = false
 	s.waitUntil(checkProgress, progressTimeout, 100*time.Millisecond, func() string {
-		s.superviseCluster()
-		if s.lastSavedCall == nil || s.lastSavedCall.submittedAt < healedAt {
-			s.submitProbeCall()
-			return "no append has been saved"
-		}
-		problem := s.findUnfinishedWork()
+		problem := s.findProblem(func(log *logSimulation) string {
+			log.superviseCluster()
+			if log.lastSavedCall == nil || log.lastSavedCall.submittedAt < healedAt {
+				log.submitProbeCall()
+				return "no append has been saved"
+			}
+			return log.findUnfinishedWork()
+		})
 		if s.isReplicationSettled = problem == ""; s.isReplicationSettled {
-			return s.findUnfinishedHistoryWork()
+			return s.findProblem((*logSimulation).findUnfinishedHistoryWork)
 		}
 		return problem
 	})
 }
 
+// findProblem calls find for every log, and returns the first problem.
+func (s *simulation) findProblem(find func(*logSimulation) string) (first string) {
+	for _, log := range s.logs {
+		if problem := find(log); first == "" && problem != "" {
+			first = fmt.Sprintf("in log %d, %s", log.id, problem)
+		}
+	}
+	return first
+}
+
 // submitProbeCall appends a record that no policy refuses.
-func (s *simulation) submitProbeCall() {
+func (s *logSimulation) submitProbeCall() {
 	if w := s.writers[0]; w.pendingCount == 0 {
 		s.maxRecordBytes = 16
 		w.submitCall(false)
@@ -83,7 +97,7 @@ func (s *simulation) submitProbeCall() {
 // superviseCluster takes the only actions that the cluster may wait for: it
 // starts processes, resumes failover, replaces members, and gives an override
 // where the fault model says that one is needed.
-func (s *simulation) superviseCluster() {
+func (s *logSimulation) superviseCluster() {
 	newest := s.getNewest()
 	for _, h := range s.listServers() {
 		if s.findMember(h) != nil || h.kind == kindWitness {
@@ -96,11 +110,11 @@ func (s *simulation) superviseCluster() {
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
 	if s.now > s.faultsEndAt+10*time.Second { // A repair from a peer comes first.
-		s.confirmUnsavedDamage((*host).hasFlippedBit)
+		s.confirmUnsavedDamage(func(h *host) bool { return s.getReplica(h).hasFlippedBit() })
 	}
 	s.releaseArchiveHold()
 	for _, h := range s.listMemberHosts(newest) {
-		if n := h.getNode(); n != nil && n.isReadable && len(s.ledger.lost) > 0 && h.hasFlippedBit() {
+		if n := s.getNode(h); n != nil && n.isReadable && len(s.ledger.lost) > 0 && s.getReplica(h).hasFlippedBit() {
 			n.runStep(n.scrubLog) // Until its next pass, nobody may know of the loss.
 		}
 	}
@@ -119,7 +133,7 @@ func (s *simulation) superviseCluster() {
 }
 
 // repeatOverride is for an appointee that died before it had flushed its log.
-func (s *simulation) repeatOverride(target *host) {
+func (s *logSimulation) repeatOverride(target *host) {
 	if len(s.timelines) == 1 || s.getNewestTimeline().getTip() != nil {
 		return
 	}
@@ -138,7 +152,7 @@ const waitingForLongerLog = "is beyond every intact log"
 const reasonUnsavedDamage = "an intact disk has every saved record"
 
 // confirmUnsavedDamage ends the wait beside a damaged log that is longer than an intact one with every saved record.
-func (s *simulation) confirmUnsavedDamage(isDamaged func(*host) bool) {
+func (s *logSimulation) confirmUnsavedDamage(isDamaged func(*host) bool) {
 	newest := s.getNewest()
 	hasMember := func(predicate func(*host) bool) bool {
 		return slices.ContainsFunc(newest.CommitSet, func(entry topology.Process) bool { return predicate(s.getMemberHost(entry.Member)) })
@@ -154,7 +168,7 @@ func (s *simulation) confirmUnsavedDamage(isDamaged func(*host) bool) {
 // replaceMembers follows the runbooks for a destroyed or retiring member: add
 // the standbys that the commit set lacks, remove the lost one, and confirm the
 // disks if the witnesses ask for that.
-func (s *simulation) replaceMembers(target *host) {
+func (s *logSimulation) replaceMembers(target *host) {
 	newest := s.getNewest()
 	candidateCount, isReplacing := 0, len(newest.CommitSet) <= newest.Policy.SyncStandbys
 	for _, member := range newest.Members {
@@ -180,7 +194,7 @@ func (s *simulation) replaceMembers(target *host) {
 	}
 }
 
-func (s *simulation) findUnfinishedWork() string {
+func (s *logSimulation) findUnfinishedWork() string {
 	newest := s.getNewest()
 	for _, w := range s.writers {
 		if w.pendingCount > 0 {
@@ -191,7 +205,7 @@ func (s *simulation) findUnfinishedWork() string {
 		return "the commit set has the wrong size, or a switchover is pending"
 	}
 	for _, entry := range newest.CommitSet {
-		if n := s.nodesByBoot[entry.Boot]; n == nil || n.hasEnded {
+		if n := s.findOpening(entry); n == nil || n.hasEnded {
 			return fmt.Sprintf("%s is in the commit set without a running process", s.getMemberHost(entry.Member))
 		}
 	}
@@ -209,10 +223,10 @@ func (s *simulation) findUnfinishedWork() string {
 	return ""
 }
 
-func (s *simulation) findUnfinishedHistoryWork() string {
+func (s *logSimulation) findUnfinishedHistoryWork() string {
 	newest := s.getNewest()
 	for _, member := range newest.Members {
-		n := s.getMemberHost(member.ID).getNode()
+		n := s.getNode(s.getMemberHost(member.ID))
 		if problem := cmp.Or(n.findUnreleasedLog(&member), n.findMissingHistory(&member)); problem != "" {
 			return member.Name + " " + problem
 		}
@@ -222,18 +236,18 @@ func (s *simulation) findUnfinishedHistoryWork() string {
 	}
 	var sharedStart ids.Position
 	for _, member := range newest.Members {
-		sharedStart = max(sharedStart, s.getMemberHost(member.ID).getNode().first)
+		sharedStart = max(sharedStart, s.getNode(s.getMemberHost(member.ID)).first)
 	}
 	for _, member := range newest.Members {
-		if problem := s.getMemberHost(member.ID).getNode().verifyDisk(sharedStart); problem != "" {
+		if problem := s.getNode(s.getMemberHost(member.ID)).verifyDisk(sharedStart); problem != "" {
 			return member.Name + " " + problem
 		}
 	}
 	return ""
 }
 
-func (s *simulation) findUnfinishedMemberWork(member *topology.Member) string {
-	n, tip := s.getMemberHost(member.ID).getNode(), s.getNewestTimeline().getTip()
+func (s *logSimulation) findUnfinishedMemberWork(member *topology.Member) string {
+	n, tip := s.getNode(s.getMemberHost(member.ID)), s.getNewestTimeline().getTip()
 	switch {
 	case member.State != topology.StateActive:
 		return "is still " + string(member.State)
@@ -275,7 +289,7 @@ func (n *nodeShell) findUnreleasedLog(member *topology.Member) string {
 			}
 		}
 	}
-	if fileCount := len(n.host.disk.listSegmentFiles()); fileCount != segmentCount {
+	if fileCount := len(n.getDisk().listSegmentFiles()); fileCount != segmentCount {
 		return fmt.Sprintf("has %d segment files for %d segments", fileCount, segmentCount)
 	}
 	return ""
@@ -293,10 +307,10 @@ func (n *nodeShell) verifyDisk(sharedStart ids.Position) string {
 	return ""
 }
 
-func (s *simulation) traceStatus() {
+func (s *logSimulation) traceStatus() {
 	s.trace(nil, "configuration: %s", s.epochs[len(s.epochs)-1].encoded)
 	for _, h := range s.hosts {
-		if n := h.getNode(); n != nil {
+		if n := s.getNode(h); n != nil {
 			status := n.getStatus()
 			s.trace(h, "status: %+v, primary %+v", status, status.Primary)
 		} else if w := h.getWitness(); w != nil {

@@ -13,7 +13,7 @@ import (
 // reader follows the log from node to node, as the client's reader does. It
 // calls the nodes directly: a network could only make its reads older.
 type reader struct {
-	sim *simulation
+	sim *logSimulation
 	// node and cursor are the current stream, if cursor is not nil.
 	node    *nodeShell
 	cursor  *reads.Cursor
@@ -28,7 +28,7 @@ func (r *reader) run() {
 	s := r.sim
 	s.schedule(s.drawDuration(0, 2*s.readInterval), r.run)
 	if r.cursor == nil || r.node.hasEnded || r.node.isPaused || s.drawChance(0.05) {
-		r.cursor, r.node = nil, drawElement(s.random, s.listHosts(kindNode)...).getNode()
+		r.cursor, r.node = nil, s.getNode(drawElement(s.random, s.listHosts(kindNode)...))
 	}
 	switch {
 	case r.node == nil || r.node.isPaused:
@@ -116,7 +116,7 @@ func (r *reader) handleRefusal(refusal *wire.Error) {
 	r.cursor = nil
 	s.count("read refused: " + refusal.Code.String())
 	_, _, isRepairDue := n.log.GetDamage() // A write may have overwritten the flipped bit since the node found it.
-	mayBeDamaged := n.host.hasUnrepairedFault() || n.host.lostDataIn > 0 && isRepairDue
+	mayBeDamaged := n.replica.hasUnrepairedFault() || n.replica.lostDataIn > 0 && isRepairDue
 	switch code := refusal.Code; {
 	case n.hasEnded || n.hasSeenIOError:
 	case code == wire.CodeDiverged && len(s.timelines) == 1, code == wire.CodeDamaged && !mayBeDamaged, code == wire.CodeInternal:
@@ -132,12 +132,12 @@ func (r *reader) handleRefusal(refusal *wire.Error) {
 
 // queryBounds asks a node, preferably one that believes that it leads, for the
 // linearizable saved offset.
-func (s *simulation) queryBounds() {
+func (s *logSimulation) queryBounds() {
 	s.schedule(s.drawScale(20*time.Millisecond, time.Second), s.queryBounds)
-	leaders := selectElements(s.hosts, func(h *host) bool { return h.getNode() != nil && h.getNode().isPrimary })
+	leaders := selectElements(s.hosts, func(h *host) bool { return s.getNode(h) != nil && s.getNode(h).isPrimary })
 	if len(leaders) == 0 {
 		return
 	}
-	n := drawElement(s.random, leaders...).getNode()
+	n := s.getNode(drawElement(s.random, leaders...))
 	n.runStep(func() { n.core.ConfirmBounds(n.readClock(), n.startOffsetQuery()) })
 }

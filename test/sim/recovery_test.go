@@ -104,7 +104,7 @@ func TestMeasureRecovery(t *testing.T) {
 			var mutex sync.Mutex
 			var costs []float64
 			runSeeds(t, func(seed uint64) *violation {
-				c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
+				c := newScenario(seed)
 				return c.catchViolation(func() {
 					c.start(trial.configure)
 					cost := trial.run(c)

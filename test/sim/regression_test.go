@@ -73,7 +73,7 @@ func TestPrimaryWithDamageInItsOnlyCopyIsDeposed(t *testing.T) {
 		c.writers[0].submitCall(false)
 		c.runFor(100 * time.Millisecond)
 		c.dropRedundantCopies(c.n1)
-		c.n1.flipBit(c.n1.disk.listSegmentFiles()[0], 8*int64(unsaved))
+		c.n1.flipBit(c.getDisk(c.n1).listSegmentFiles()[0], 8*int64(unsaved))
 		c.runFor(4 * time.Second) // The links time out; the batch that is in flight is then lost.
 		for _, open := range slices.Concat(c.sync1.process.sockets, c.sync2.process.sockets) {
 			open.inbox = nil
@@ -89,7 +89,7 @@ func TestDamageInReleasedHistoryDisablesNoNode(t *testing.T) {
 	runScenario(t, func(p *parameters) { p.cacheBytes, p.scrubInterval = 1, 100*time.Millisecond }, func(c *scenario) {
 		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.sync1.Name, Key: "history", Value: "until_trim"})
 		c.runFor(3 * time.Second)
-		c.sync1.flipBit(c.sync1.disk.listSegmentFiles()[0], 8*100)
+		c.sync1.flipBit(c.getDisk(c.sync1).listSegmentFiles()[0], 8*100)
 		c.waitFor("the damage is reported", func() bool { return c.sync1.getNode().getStatus().HasDamagedHistory })
 		c.n1.killProcess()
 		c.waitForWrites()
@@ -213,7 +213,7 @@ func TestPrimaryWithDamageAcrossItsSavedPositionIsDeposed(t *testing.T) {
 		c.runFor(100 * time.Millisecond)
 		c.dropRedundantCopies(c.n1)
 		for _, position := range []ids.Position{saved.Start.Position, saved.End().Position} {
-			c.n1.flipBit(c.n1.disk.listSegmentFiles()[0], 8*int64(position))
+			c.n1.flipBit(c.getDisk(c.n1).listSegmentFiles()[0], 8*int64(position))
 		}
 		c.runFor(5 * time.Second)
 		c.requireCount("epoch: failover", 1)
@@ -228,7 +228,7 @@ func TestNoMemberWaitsForHistoryThatIsDamagedOnItsOnlyHolder(t *testing.T) {
 		c.runFor(3 * time.Second)
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "segment_bytes", Value: "1MiB"})
 		c.runFor(2 * time.Second) // The others then have only the last segment.
-		paths := c.n4.disk.listSegmentFiles()
+		paths := c.getDisk(c.n4).listSegmentFiles()
 		c.n4.flipBit(paths[len(paths)-2], 8*100)
 		c.waitFor("the damage is reported", func() bool { return c.n4.getNode().getStatus().HasDamagedHistory })
 		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n5.Name, Key: "history", Value: "until_trim"})

@@ -157,7 +157,7 @@ func TestTargetKeepsItsOwnHold(t *testing.T) {
 		relay, targets := c.waitForRelay(c.n4, c.n5, c.n6)
 		targets[0].cutPower()
 		c.runFor(5 * time.Second)
-		held := targets[0].disk.durable.End().Position
+		held := c.getDisk(targets[0]).durable.End().Position
 		c.require(relay.getNode().first <= held && c.n1.getNode().first <= held, "no log is held for a relay's target")
 		targets[0].startProcess()
 		c.waitForRelay(c.n4, c.n5, c.n6)

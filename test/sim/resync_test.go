@@ -179,7 +179,7 @@ func (c *scenario) detachExistingLogAndPausePrimary() (start, end ids.Point) {
 }
 
 func (h *host) damageLastSegment() {
-	paths := h.disk.listSegmentFiles()
+	paths := h.sim.defaultLog.getDisk(h).listSegmentFiles()
 	h.flipBit(paths[len(paths)-1], 0)
 }
 
@@ -319,7 +319,7 @@ func TestAppointeeWithAFullDiskRetriesItsReattachmentAfterADelay(t *testing.T) {
 		others := c.listHosts(kindNode)[:5]
 		applyToEach(others, (*host).cutPower)
 		c.n6.killProcess()
-		paths := c.n6.disk.listSegmentFiles()
+		paths := c.getDisk(c.n6).listSegmentFiles()
 		c.n6.flipBit(paths[len(paths)-1], 8*int64(end.Position-1-start.Position)) // The tail needs a copy, unlike a whole segment.
 		c.n6.startProcess()
 		c.runFor(5 * time.Second)

@@ -49,7 +49,7 @@ func TestEachHoldSurvivesAChangeOfPrimary(t *testing.T) {
 				c.saveBytes(maxHoldBytes / 2)
 				c.saveBytes(maxHoldBytes / 2)
 				c.waitFor("n5 has acknowledged every flush", func() bool {
-					return !c.n5.getNode().isWriting && c.findStandbyStatus(c.n5).Durable == c.n5.disk.durable.End()
+					return !c.n5.getNode().isWriting && c.findStandbyStatus(c.n5).Durable == c.getDisk(c.n5).durable.End()
 				})
 				c.n5.pauseProcess()
 				c.runFor(200 * time.Millisecond)
@@ -60,7 +60,7 @@ func TestEachHoldSurvivesAChangeOfPrimary(t *testing.T) {
 
 				// Lazy flushes, acknowledgements in flight and the store interval cost a segment each.
 				for _, h := range []*host{c.n1, c.sync1, c.sync2, c.n6} {
-					extraBytes := int64(c.n5.disk.durable.End().Position - h.getNode().first)
+					extraBytes := int64(c.getDisk(c.n5).durable.End().Position - h.getNode().first)
 					c.require(extraBytes <= 3*c.policy.SegmentBytes, "%s keeps %d bytes that n5 has", h, extraBytes)
 				}
 				c.n5.resumeProcess()

@@ -61,12 +61,12 @@ type timeline struct {
 	offsets map[*call]ids.Offset
 }
 
-func (s *simulation) startTimeline(forcedTerm ids.Term) {
+func (s *logSimulation) startTimeline(forcedTerm ids.Term) {
 	s.timelines = append(s.timelines, &timeline{forcedTerm: forcedTerm, lastCalls: map[*producer.Producer]*call{}, offsets: map[*call]ids.Offset{}})
 }
 
 // findTimeline returns the timeline that the primary of term extends.
-func (s *simulation) findTimeline(term ids.Term) *timeline {
+func (s *logSimulation) findTimeline(term ids.Term) *timeline {
 	for _, candidate := range slices.Backward(s.timelines) {
 		if candidate.forcedTerm <= term {
 			return candidate
@@ -75,7 +75,7 @@ func (s *simulation) findTimeline(term ids.Term) *timeline {
 	return nil
 }
 
-func (s *simulation) getNewestTimeline() *timeline { return s.timelines[len(s.timelines)-1] }
+func (s *logSimulation) getNewestTimeline() *timeline { return s.timelines[len(s.timelines)-1] }
 
 func (t *timeline) getTip() *batch {
 	if len(t.batches) == 0 {
@@ -109,12 +109,12 @@ func (t *timeline) findSavingTime(offset ids.Offset) (time.Duration, bool) {
 }
 
 // isSaved reports whether any timeline contains b.
-func (s *simulation) isSaved(b *batch) bool {
+func (s *logSimulation) isSaved(b *batch) bool {
 	return slices.ContainsFunc(s.timelines, func(t *timeline) bool { return t.contains(b) })
 }
 
 // recordSaved handles a node's claim that the log up to tip is saved.
-func (s *simulation) recordSaved(claimant *nodeShell, tip *batch) {
+func (s *logSimulation) recordSaved(claimant *nodeShell, tip *batch) {
 	t := s.findTimeline(tip.Term)
 	// An appointee may have saved, as inherited log, what its author saves later.
 	if isAuthor := claimant.isPrimary && claimant.configuration.Term == tip.Term; t.contains(tip) || !isAuthor && s.isSaved(tip) {

@@ -25,12 +25,19 @@ const maxPause = 200 * time.Millisecond
 // Every check of a random run applies too, that of progress included. The seed
 // varies only latencies and what a power cut loses.
 type scenario struct {
-	*simulation
+	*logSimulation
 	n1, n4, n5, n6 *host
 	// sync1 and sync2 are n2 and n3, in their order of succession.
 	sync1, sync2 *host
 	witnesses    []*host
 }
+
+func newScenario(seed uint64) *scenario {
+	return &scenario{logSimulation: newSimulation(seed, newFlagTracer()).defaultLog}
+}
+
+// getNode returns the running replica of the default log, or nil.
+func (h *host) getNode() *nodeShell { return h.sim.defaultLog.getNode(h) }
 
 func runScenario(t *testing.T, configure func(*parameters), script func(*scenario)) {
 	t.Helper()
@@ -58,7 +65,7 @@ func runFilteredScenario(t *testing.T, configure func(*parameters), script func(
 	}
 	t.Parallel()
 	runSeeds(t, func(seed uint64) *violation {
-		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
+		c := newScenario(seed)
 		return filter(c.catchViolation(func() {
 			c.start(configure)
 			script(c)

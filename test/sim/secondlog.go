@@ -21,8 +21,8 @@ type secondLogContent struct {
 }
 
 // openSecondLog checks the recovered log, unless a fault may have cost the disk data.
-func (n *nodeShell) openSecondLog(store *wal.Store) (err error) {
-	if n.secondLog, err = store.CreateLog(secondLogID); err != nil || n.hasEnded {
+func (n *hostShell) openSecondLog() (err error) {
+	if n.secondLog, err = n.store.CreateLog(secondLogID); err != nil || n.hasEnded {
 		return err
 	}
 	d, end := n.host.disk, n.secondLog.GetState().End.Position

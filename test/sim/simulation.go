@@ -4,7 +4,8 @@
 // and checks every promise after every step. docs/simulator.md is its manual.
 //
 //	the world     scheduler, random, host, network, socket, disk
-//	the shells    node, flusher, link, witness
+//	the shells    hostshell, node, diskrequests, link, witness
+//	each log      log, replica
 //	the users     writer, reader, operator
 //	the faults    parameters, plan, faults, faultmodel
 //	the checks    savedlog, check_node, check_epochs, check_calls, progress
@@ -36,8 +37,6 @@ type simulation struct {
 
 	hosts          []*host
 	hostsByAddress map[string]*host
-	nodesByBoot    map[ids.BootID]*nodeShell
-	writers        []*writer
 	// spare is the node that was last added as a replacement.
 	spare         *host
 	frameBuffer   []byte
@@ -47,39 +46,31 @@ type simulation struct {
 	// isReplicationSettled is true while only work on history is left after the faults.
 	isReplicationSettled bool
 
-	// What has happened, for the checks.
-	batches               map[batchKey]*batch
-	timelines             []*timeline
-	epochs                []*epoch
-	checkedConfigurations map[*topology.View]bool
-	calls                 []*call
-	lastSavedCall         *call
-	operations            map[ids.RequestID]*operation
-	ledger                ledger
+	// logs holds every log that has ever existed, from defaultLog on.
+	logs       []*logSimulation
+	defaultLog *logSimulation
+	calls      []*call
+	operations map[ids.RequestID]*operation
 
 	// What the fault model depends on.
-	proposals           [][]topology.Process
 	witnessRemovalEpoch ids.Epoch
-	hasLostDisk         bool
 	hasSmallDisk        bool
-	mayHaveSingleCopy   bool
 	// hasLostVoterMajority is set when a demotion leaves no majority of the voters with intact disks.
 	hasLostVoterMajority bool
 }
 
 func newSimulation(seed uint64, output tracer) *simulation {
 	output.counts = map[string]int{}
-	return &simulation{
-		scheduler:             scheduler{randomStream: deriveStream(seed, "script")},
-		seed:                  seed,
-		network:               network{cutCounts: map[route]int{}, linkFaults: map[*host]linkFault{}},
-		tracer:                output,
-		hostsByAddress:        map[string]*host{},
-		nodesByBoot:           map[ids.BootID]*nodeShell{},
-		batches:               map[batchKey]*batch{},
-		checkedConfigurations: map[*topology.View]bool{},
-		operations:            map[ids.RequestID]*operation{},
+	s := &simulation{
+		scheduler:      scheduler{randomStream: deriveStream(seed, "script")},
+		seed:           seed,
+		network:        network{cutCounts: map[route]int{}, linkFaults: map[*host]linkFault{}},
+		tracer:         output,
+		hostsByAddress: map[string]*host{},
+		operations:     map[ids.RequestID]*operation{},
 	}
+	s.defaultLog = s.addLog(ids.DefaultLog)
+	return s
 }
 
 // runSeed runs the plan that the seed draws.
@@ -101,7 +92,7 @@ func (s *simulation) catchViolation(run func()) (failure *violation) {
 		}
 		for _, h := range s.hosts {
 			if h.isRunning() {
-				h.process.hasEnded = true
+				h.process.markEnded()
 			}
 			h.releaseProcess()
 		}
@@ -114,7 +105,7 @@ func (s *simulation) startCluster(chosen parameters) {
 	s.parameters = chosen
 	s.traceParameters()
 	s.startStore()
-	s.hasSmallDisk, s.mayHaveSingleCopy = s.diskBytes != vfs.DefaultMemoryCapacity, s.policy.SyncStandbys == 0
+	s.hasSmallDisk = s.diskBytes != vfs.DefaultMemoryCapacity
 	var members []topology.Member
 	var witnesses []topology.Witness
 	for index, site := range s.nodeSites {
@@ -132,27 +123,15 @@ func (s *simulation) startCluster(chosen parameters) {
 		panic(err)
 	}
 	genesis.FailureTimeout = s.failureTimeout
-	s.epochs = []*epoch{{configuration: genesis, encoded: encodeConfiguration(genesis)}}
-	s.startTimeline(0)
+	s.defaultLog.recordFirstEpoch(genesis)
 	for _, h := range s.listHosts(kindWitness) {
 		h.bootstrapWitness()
 	}
 	for _, h := range s.hosts {
 		s.schedule(h.streams.wakeups.drawDuration(0, 20*time.Millisecond), h.startProcess)
 	}
-	s.observeDisturbances()
-	s.startLoad()
-}
-
-func (s *simulation) startLoad() {
 	s.isLoadEnabled = true
-	for index := range s.writerCount {
-		s.runWithStream(deriveStream(s.seed, fmt.Sprint("writer ", index)), func() { s.addWriter().generateLoad() })
-	}
-	for index := range s.readerCount {
-		s.runWithStream(deriveStream(s.seed, fmt.Sprint("reader ", index)), (&reader{sim: s}).run)
-	}
-	s.runWithStream(deriveStream(s.seed, "bounds"), s.queryBounds)
+	s.defaultLog.startLoad()
 }
 
 func (s *simulation) runFor(duration time.Duration) {

@@ -29,7 +29,7 @@ func (s *simulation) drawFaultDelay(h *host) time.Duration {
 	return delay
 }
 
-func (s *simulation) injectLinkFault(fault linkFault) {
+func (s *logSimulation) injectLinkFault(fault linkFault) {
 	faultTarget := s.drawNode()
 	s.linkFaults[faultTarget] = fault
 	s.scheduleUndo(func() { delete(s.linkFaults, faultTarget) })
@@ -39,14 +39,14 @@ func (s *simulation) drawSlowness() time.Duration {
 	return s.drawScale(20*time.Millisecond, 400*time.Millisecond)
 }
 
-func (s *simulation) injectFlushDelay() {
+func (s *logSimulation) injectFlushDelay() {
 	slowed := s.drawNode().disk
 	slowed.extraSyncLatency = s.drawSlowness()
 	s.scheduleUndo(func() { slowed.extraSyncLatency = 0 })
 }
 
 // injectFlapping cuts a node off several times, with gaps in which it could return to the commit set.
-func (s *simulation) injectFlapping() {
+func (s *logSimulation) injectFlapping() {
 	faultTarget, period := s.drawNode(), s.drawScale(200*time.Millisecond, 5*time.Second)
 	for delay := time.Duration(0); delay < 4*period; delay += period {
 		s.schedule(delay, func() {

@@ -50,17 +50,17 @@ func (p *process) openSocket(handler socketHandler) *socket {
 	return opened
 }
 
-// dial connects to a data node. accept returns the handler of the node's end.
-func (p *process) dial(to wire.Endpoint, handler socketHandler, accept func(*nodeShell, *socket) socketHandler) *socket {
+// dial connects to the replica of log on a data node. accept returns the handler of the node's end.
+func (p *process) dial(to wire.Endpoint, log *logSimulation, handler socketHandler, accept func(*nodeShell, *socket) socketHandler) *socket {
 	s, local, target := p.sim, p.openSocket(handler), p.sim.resolveEndpoint(to)
 	if target == nil {
 		return local
 	}
 	var connect func()
 	connect = func() {
-		switch node := target.getNode(); {
+		switch node, shell := log.getNode(target), target.getShell(); {
 		case local.isClosed:
-		case !s.isReachable(p.host, target) || !s.isReachable(target, p.host) || node != nil && node.isPaused:
+		case !s.isReachable(p.host, target) || !s.isReachable(target, p.host) || shell != nil && shell.isPaused:
 			p.schedule(p.host.drawRetransmissionDelay(), connect)
 		case node == nil:
 			local.close()

@@ -34,7 +34,7 @@ func TestClusterThatRestartsWithFullDisksServesReadsAndRecovers(t *testing.T) {
 	for name, makeRemedy := range remedies {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, keepHistory, func(c *scenario) {
-				c.waitFor("the log is larger than the reserve", func() bool { return int64(c.n1.disk.durable.End().Position) > 2*c.reserveBytes })
+				c.waitFor("the log is larger than the reserve", func() bool { return int64(c.getDisk(c.n1).durable.End().Position) > 2*c.reserveBytes })
 				nodes := c.listHosts(kindNode)
 				applyToEach(nodes, (*host).cutPower)
 				applyToEach(nodes, c.fillToReserve)
@@ -141,7 +141,7 @@ func TestStandbyWithFullDiskReleasesLogAndCatchesUp(t *testing.T) {
 					c.n5.resumeProcess()
 				}
 				c.runFor(3 * time.Second)
-				lagBytes := int64(c.n1.disk.durable.End().Position - c.n5.disk.durable.End().Position)
+				lagBytes := int64(c.getDisk(c.n1).durable.End().Position - c.getDisk(c.n5).durable.End().Position)
 				c.require(c.n5.getNode().log.GetFreeBytes() <= 0 && lagBytes > c.creditBytes, "n5 is not blocked by its disk")
 				c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
 				c.waitForCatchUp(c.n5)

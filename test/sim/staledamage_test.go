@@ -25,7 +25,7 @@ func (c *scenario) overwriteDetectedDamage(h *host) bool {
 		return !n.isInsideFlush && usedBytes%vfs.MinBlockSize > 0
 	})
 	n.runStep(scrubAll) // A complete pass also applies the doublewrite file to the segment.
-	paths := h.disk.listSegmentFiles()
+	paths := c.getDisk(h).listSegmentFiles()
 	h.flipBit(paths[len(paths)-1], 8*(usedBytes-1))
 	n.runStep(scrubAll)
 	c.waitFor(h.Name+" has finished the segment", func() bool {
@@ -33,7 +33,7 @@ func (c *scenario) overwriteDetectedDamage(h *host) bool {
 	})
 	c.runFor(2 * time.Millisecond) // The primary gets the acknowledgement.
 	_, _, isDamaged := n.log.GetDamage()
-	return isDamaged && !h.hasFlippedBit()
+	return isDamaged && !c.getReplica(h).hasFlippedBit()
 }
 
 func TestOverwrittenDamageIsNotRecordedAsLoss(t *testing.T) {

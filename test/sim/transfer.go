@@ -58,7 +58,7 @@ func (n *nodeShell) startTransfer(started replication.Transfer) {
 	if request := &started.Request; request.Priority == wire.PriorityCatchUp && durable > 0 && int64(request.From)-int64(durable) >= n.sim.creditBytes {
 		n.sim.fail(checkFlowControl, "%s fetches log from position %d, and has flushed only up to %d", n.boot, request.From, durable)
 	}
-	f.socket = n.dial(started.Source.Endpoint, f, func(remote *nodeShell, accepted *socket) socketHandler {
+	f.socket = n.dial(started.Source.Endpoint, n.sim, f, func(remote *nodeShell, accepted *socket) socketHandler {
 		return &supplier{node: remote, socket: accepted}
 	})
 	n.fetchers = append(n.fetchers, f)
@@ -187,11 +187,11 @@ func (u *supplier) sendFrame() {
 
 // isInheritedBeforeDamage reports whether an override appointed the primary of term with b in its log, and with a flipped bit after b
 // or in its segment. That primary cannot ship b, so its standbys fetch b from each other.
-func (s *simulation) isInheritedBeforeDamage(b *batch, term ids.Term) bool {
+func (s *logSimulation) isInheritedBeforeDamage(b *batch, term ids.Term) bool {
 	appointment := s.getConfiguration(ids.Epoch(term))
-	primary := s.nodesByBoot[appointment.Primary().Boot]
+	primary := s.findOpening(appointment.Primary())
 	segmentStart := primary.log.FindSegmentStart(b.Start.Position).Position
-	return appointment.ForcedTerm == term && b.Term < term && primary.tip.hasPrefix(b) && segmentStart < primary.host.flippedSegmentLimit
+	return appointment.ForcedTerm == term && b.Term < term && primary.tip.hasPrefix(b) && segmentStart < primary.replica.flippedSegmentLimit
 }
 
 // checkFrame requires that log goes to a member, and is saved unless it is for a repair or the primary cannot ship it.

@@ -28,7 +28,7 @@ func (h *host) damageEachCopy(data []byte) {
 	}
 }
 
-func (d *disk) hasDamagedDoublewriteFile() bool {
+func (d *diskLog) hasDamagedDoublewriteFile() bool {
 	return slices.ContainsFunc(d.flips, func(flip bitFlip) bool { return filepath.Base(flip.path) == "doublewrite" })
 }
 
@@ -43,20 +43,20 @@ func TestRecoveryKeepsTheLogBeforeDamageThatNoPeerCanRepair(t *testing.T) {
 		members := []*host{c.n1, c.sync1, c.sync2}
 		applyToEach(members[1:], (*host).pauseProcess)
 		var flushed []*batch
-		for previous := c.n1.getNode().tip; len(flushed) < 4; previous = c.n1.disk.durable {
-			c.waitFor("n1 has flushed more log", func() bool { return c.n1.disk.durable.depth > previous.depth })
-			flushed = append(flushed, c.n1.disk.durable)
+		for previous := c.n1.getNode().tip; len(flushed) < 4; previous = c.getDisk(c.n1).durable {
+			c.waitFor("n1 has flushed more log", func() bool { return c.getDisk(c.n1).durable.depth > previous.depth })
+			flushed = append(flushed, c.getDisk(c.n1).durable)
 		}
 		applyToEach(members, (*host).killProcess)
 		c.n1.damageEachCopy(flushed[2].Bytes[:16])
 		expected := flushed[1]
-		if c.n1.disk.hasDamagedDoublewriteFile() { // Its checksum covers the earlier batches too.
+		if c.getDisk(c.n1).hasDamagedDoublewriteFile() { // Its checksum covers the earlier batches too.
 			expected = c.getNewestTimeline().getTip()
 		}
 		term := c.getNewest().Term
 		applyToEach(members, (*host).startProcess)
 		c.waitFor("a new term has begun", func() bool {
-			c.confirmUnsavedDamage((*host).hasUnrepairedFault) // Recovery replaces a damaged doublewrite file.
+			c.confirmUnsavedDamage(func(h *host) bool { return c.getReplica(h).hasUnrepairedFault() }) // Recovery replaces a damaged doublewrite file.
 			return c.getNewest().Term > term
 		})
 		c.waitForWrites()
@@ -82,7 +82,7 @@ func TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember(t *testing.T) 
 		c.waitForCatchUp(c.n4)
 		applyToEach(c.listHosts(kindNode), (*host).killProcess)
 		c.sync1.damageEachCopy(damaged.Bytes[:16])
-		isLastFlushDamaged := c.sync1.disk.hasDamagedDoublewriteFile()
+		isLastFlushDamaged := c.getDisk(c.sync1).hasDamagedDoublewriteFile()
 		applyToEach([]*host{c.n1, c.sync2}, (*host).wipeDisk)
 		heal := c.partitionHosts([]*host{c.sync1}, []*host{c.n4})
 		applyToEach(append([]*host{c.n1, c.sync1, c.sync2, c.n4}, c.witnesses...), (*host).startProcess)
@@ -124,7 +124,7 @@ func TestDamagedLogIsNotCutBesideOlderCopiesOfTheOtherDisks(t *testing.T) {
 		c.waitForWrites()
 		c.waitForWrites()
 		saved, term := c.getNewestTimeline().getTip(), c.getNewest().Term
-		c.waitFor("n4 has flushed the saved log", func() bool { return c.n4.disk.durable.hasPrefix(saved) })
+		c.waitFor("n4 has flushed the saved log", func() bool { return c.getDisk(c.n4).durable.hasPrefix(saved) })
 		applyToEach(c.listHosts(kindNode), (*host).killProcess)
 		c.sync1.damageEachCopy(damaged.Bytes[:16])
 		applyToEach(rolledBack, func(h *host) { h.restoreImage(0) })
@@ -141,7 +141,7 @@ func TestDamagedLogIsNotCutBesideOlderCopiesOfTheOtherDisks(t *testing.T) {
 // waitForTermDespiteDamage waits for a term after previousTerm. Its failure says whether n4 could repair all the damage of sync1.
 func (c *scenario) waitForTermDespiteDamage(previousTerm ids.Term) {
 	description := "a new term has begun"
-	if c.sync1.getNode().getStatus().Report.DamageEnd > c.n4.disk.durable.getEnd().Position {
+	if c.sync1.getNode().getStatus().Report.DamageEnd > c.getDisk(c.n4).durable.getEnd().Position {
 		description += ", with damage that ends after the log of n4"
 	}
 	c.waitFor(description, func() bool { return c.getNewest().Term > previousTerm })

@@ -14,7 +14,9 @@ import (
 // disableReads is a configure function under which neither the scrub nor a reader finds damage.
 func disableReads(p *parameters) { p.scrubInterval, p.readerCount = 1000*time.Hour, 0 }
 
-func (h *host) damageFirstSegment() { h.flipBit(h.disk.listSegmentFiles()[0], 8000) }
+func (h *host) damageFirstSegment() {
+	h.flipBit(h.sim.defaultLog.getDisk(h).listSegmentFiles()[0], 8000)
+}
 
 func (c *scenario) waitForRemoval(h *host) {
 	c.waitFor(h.Name+" is removed", func() bool { return c.findMember(h) == nil })
@@ -31,7 +33,7 @@ func TestRetiringMemberRepairsUndetectedDamageBeforeItLeaves(t *testing.T) {
 				c.writeHistory(512 << 10)
 				c.runFor(time.Second)
 				applyToEach(selectElements(c.listHosts(kindNode), func(h *host) bool { return h != c.n6 && h.getNode().first == 0 }), (*host).damageFirstSegment)
-				c.require(c.n5.hasFlippedBit() && c.tryRemoval(c.n6), "n5 has no flipped bit, or the removal of n6 is refused")
+				c.require(c.getReplica(c.n5).hasFlippedBit() && c.tryRemoval(c.n6), "n5 has no flipped bit, or the removal of n6 is refused")
 				c.waitForRemoval(c.n6)
 				c.requireCount("covered log lost its last copy", 0)
 				for _, h := range c.listHosts(kindNode) {
@@ -115,7 +117,7 @@ func TestArchiveIsVerifiedBeforeItHasTheOnlyCopy(t *testing.T) {
 			runScenario(t, configure, func(c *scenario) {
 				c.writeHistory(256 << 10)
 				c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 256<<10 })
-				damaged := c.store.segments[slices.Sorted(maps.Keys(c.store.segments))[2]]
+				damaged := c.objects.segments[slices.Sorted(maps.Keys(c.objects.segments))[2]]
 				c.flipObjectBit(damaged.Key)
 				for _, change := range changes {
 					c.waitFor("every node knows the newest epoch", func() bool {
@@ -125,7 +127,7 @@ func TestArchiveIsVerifiedBeforeItHasTheOnlyCopy(t *testing.T) {
 				}
 				c.waitFor("n6 has given up that segment", func() bool { return c.findMember(c.n6) == nil || c.n6.getNode().first >= damaged.End.Position })
 				isReplacement := func(segment archive.Segment) bool { return segment.End == damaged.End && segment.Key != damaged.Key }
-				c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.store.segments)), isReplacement), "the damaged object has not been replaced")
+				c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.objects.segments)), isReplacement), "the damaged object has not been replaced")
 			})
 		})
 	}
@@ -242,7 +244,7 @@ func TestUnverifiedArchiveDoesNotReplaceTheCopyOfASuccessor(t *testing.T) {
 		c.n5.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskVerify: 2 * time.Second}
 		c.require(c.tryRemoval(c.n6), "the removal of n6 is refused")
 		c.waitForRemoval(c.n6)
-		c.require(!c.n5.hasFlippedBit(), "n6 has left with the only intact copy of the first segment")
+		c.require(!c.getReplica(c.n5).hasFlippedBit(), "n6 has left with the only intact copy of the first segment")
 		c.flipObjectBit(key)
 	})
 }
@@ -266,7 +268,7 @@ func TestArchivedLogBeforeItsStartOffsetIsVerifiedToo(t *testing.T) {
 				c.commitChange(c.attachCopies(change))
 				c.waitFor("n6 has given up its copy", func() bool { return c.findMember(c.n6) == nil || c.n6.getNode().first > 0 })
 				isReplacement := func(segment archive.Segment) bool { return segment.Start.Position == 0 && segment.CopyNumber > 0 }
-				c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.store.segments)), isReplacement), "the damaged object has not been replaced")
+				c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.objects.segments)), isReplacement), "the damaged object has not been replaced")
 				c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
 			})
 		})

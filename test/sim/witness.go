@@ -44,7 +44,7 @@ func startWitness(p *process) error {
 
 // bootstrapWitness writes the first configuration to an empty disk, as init does.
 func (h *host) bootstrapWitness() {
-	if err := witness.Bootstrap(h.disk.memory, dataDirectory, h.sim.getConfiguration(1), h.Name); err != nil {
+	if err := witness.Bootstrap(h.disk.memory, dataDirectory, h.sim.defaultLog.getConfiguration(1), h.Name); err != nil {
 		panic(err)
 	}
 }
@@ -62,9 +62,9 @@ func (w *witnessShell) tick() {
 	if delay, isBeforeTick := w.core.GetDetectorDelay(); isBeforeTick {
 		w.schedule(delay, func() { w.observeSilence(); w.exitOnError(w.core.TickDetector(w.readClock())) })
 	}
-	if disk := w.host.disk; disk.hasRegressed && !w.hasEnded && w.isAdmitted() {
+	if disk := w.host.disk; disk.hasWitnessRegressed && !w.hasEnded && w.isAdmitted() {
 		w.sim.count("witness with a lost or old disk was admitted")
-		disk.hasRegressed = false
+		disk.hasWitnessRegressed = false
 	}
 }
 

@@ -28,7 +28,7 @@ func TestIsolatedWitnessLeaderRemovesNobody(t *testing.T) {
 		c.require(first.err != nil && second.err == nil, "the answers are %v and %v", first.err, second.err)
 		heal()
 		c.runFor(3 * time.Second)
-		c.require(!first.isCommitted && c.n1.getNode().first <= c.n4.disk.durable.End().Position, "the log that n4 lacks was released")
+		c.require(!first.isCommitted && c.n1.getNode().first <= c.getDisk(c.n4).durable.End().Position, "the log that n4 lacks was released")
 		c.n4.resumeProcess()
 	})
 }
@@ -49,7 +49,7 @@ func TestLaggingWitnessesCauseNoFalseFailover(t *testing.T) {
 			c.addStandby(c.n6)
 			c.runFor(100 * time.Millisecond)
 		}
-		c.require(lagging[0].appliedEpoch+5 < c.getNewest().Epoch, "%s is at epoch %d, and does not lag", lagging[0], lagging[0].appliedEpoch)
+		c.require(c.getReplica(lagging[0]).appliedEpoch+5 < c.getNewest().Epoch, "%s is at epoch %d, and does not lag", lagging[0], c.getReplica(lagging[0]).appliedEpoch)
 		c.requireTerm(term)
 		c.require(c.measureWorstPause(since) <= maxPause, "a write waited for %v", c.measureWorstPause(since))
 		c.n1.killProcess()

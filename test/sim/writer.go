@@ -45,6 +45,7 @@ type call struct {
 // writer runs the Go client's session and producer.
 type writer struct {
 	*process
+	sim      *logSimulation
 	session  *session.Session
 	producer *producer.Producer
 	// resetTimeout is for resetSilentLink, and 0 for a writer without that fault.
@@ -64,10 +65,10 @@ type writer struct {
 	recordCounts []int
 }
 
-func (s *simulation) addWriter() *writer {
-	h := s.addHost(kindClient, fmt.Sprintf("c%d", len(s.writers)+1), s.random.IntN(s.siteCount))
+func (s *logSimulation) addWriter() *writer {
+	h := s.addHost(kindClient, fmt.Sprintf("c%d", len(s.listHosts(kindClient))+1), s.random.IntN(s.siteCount))
 	h.startProcess()
-	w := &writer{process: h.process, recordCounts: []int{1, 1, 1, 3}, usesCursor: func(c *call) bool { return c.index%2 == 0 }}
+	w := &writer{process: h.process, sim: s, recordCounts: []int{1, 1, 1, 3}, usesCursor: func(c *call) bool { return c.index%2 == 0 }}
 	w.openSession()
 	s.writers = append(s.writers, w)
 	if s.drawChance(0.5) {

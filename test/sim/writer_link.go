@@ -39,7 +39,7 @@ func (d *writerDriver) SetTimer(deadline time.Time) {
 func (d *writerDriver) OpenLink(link *session.Link) {
 	opened := &writerLink{writerDriver: d, link: link}
 	link.Connection = opened
-	opened.socket = d.writer.dial(link.Endpoint, opened, func(node *nodeShell, accepted *socket) socketHandler {
+	opened.socket = d.writer.dial(link.Endpoint, d.writer.sim, opened, func(node *nodeShell, accepted *socket) socketHandler {
 		return &nodeSession{node: node, socket: accepted}
 	})
 	d.writer.schedule(dialTimeout, func() {
