@@ -2,7 +2,10 @@
 // type, so that mixing two of them fails to compile.
 package ids
 
-import "crypto/rand"
+import (
+	"crypto/rand"
+	mathrand "math/rand/v2"
+)
 
 // Epoch numbers the configurations of one log. Every committed change adds one.
 type Epoch uint64
@@ -77,6 +80,9 @@ func NewProducerID() ProducerID {
 
 // NewClusterID returns a random ClusterID.
 func NewClusterID() ClusterID { return ClusterID(rand.Text()) }
+
+// NewLogID returns a random LogID other than DefaultLog. It is below 2^53, so that every JSON decoder reads it exactly.
+func NewLogID(random *mathrand.Rand) LogID { return LogID(1 + random.Uint64N(1<<53-1)) }
 
 // NewBootID returns a random BootID.
 func NewBootID() BootID { return BootID(rand.Text()) }

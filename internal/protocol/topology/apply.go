@@ -46,7 +46,7 @@ type rule[Record any] struct {
 // logRules use only the log's record.
 var logRules = map[Kind]rule[Configuration]{
 	KindRemoveStandby:     {OriginOperator, removeStandby},
-	KindSetMember:         {OriginOperator, setMember},
+	KindDeleteLog:         {OriginOperator, deleteLog},
 	KindTrim:              {OriginOperator, trimHistory},
 	KindRequestSwitchover: {OriginOperator, requestSwitchover},
 	KindSetDatabase:       {OriginOperator, setDatabase},
@@ -55,7 +55,6 @@ var logRules = map[Kind]rule[Configuration]{
 
 	KindSetCommitSet:        {OriginPrimary, setCommitSet},
 	KindFinishJoin:          {OriginPrimary, finishJoin},
-	KindDropHold:            {OriginPrimary, dropHold},
 	KindRejoin:              {OriginPrimary, rejoinMember},
 	KindSetLogKind:          {OriginPrimary, setLogKind},
 	KindConfirmArchive:      {OriginPrimary, confirmArchive},
@@ -71,10 +70,16 @@ var logRules = map[Kind]rule[Configuration]{
 
 	KindSettleArchiveRelease: {OriginPrimary, settleArchiveRelease},
 	KindSetArchiveSuspects:   {OriginPrimary, setArchiveSuspects},
+
+	KindFinishDrain: {OriginWitness, finishDrain},
 }
 
 // viewRules also read or edit the cluster's record.
 var viewRules = map[Kind]rule[View]{
+	KindCreateLog:     {OriginOperator, func(c *View, _ Change) error { return Refuse("log %s already exists", c.GetName()) }},
+	KindSetPlacement:  {OriginOperator, setPlacement},
+	KindRebalance:     {OriginOperator, requestRebalance},
+	KindSetMember:     {OriginOperator, setMember},
 	KindAddStandby:    {OriginOperator, addStandby},
 	KindResyncStandby: {OriginOperator, resyncStandby},
 	KindAddWitness:    {OriginOperator, addWitness},
@@ -85,11 +90,14 @@ var viewRules = map[Kind]rule[View]{
 	KindTrustDisks:    {OriginOperator, appointBestLog},
 	KindAllowDataLoss: {OriginOperator, appointBestLog},
 
-	KindFailover:       {OriginWitness, failOver},
-	KindRecover:        {OriginWitness, appointBestLog},
-	KindAdopt:          {OriginWitness, adoptConfiguration},
-	KindPromoteWitness: {OriginWitness, promoteWitness},
-	KindReadmitWitness: {OriginWitness, readmitWitness},
+	KindDropHold: {OriginPrimary, dropHold},
+
+	KindFinishRebalance: {OriginWitness, finishRebalance},
+	KindFailover:        {OriginWitness, failOver},
+	KindRecover:         {OriginWitness, appointBestLog},
+	KindAdopt:           {OriginWitness, adoptConfiguration},
+	KindPromoteWitness:  {OriginWitness, promoteWitness},
+	KindReadmitWitness:  {OriginWitness, readmitWitness},
 }
 
 func findRule(kind Kind) rule[View] {
@@ -116,6 +124,8 @@ func Apply(current *View, change Change) (*View, error) {
 	if change.WitnessKey != nil {
 		next.WitnessKey = change.WitnessKey
 	}
+	next.dropOldTombstones()
+	next.completeMoves()
 	next.Epoch++
 	next.IsAdoption = change.Kind == KindAdopt
 	next.skipLostEpochs(&current.Configuration, change)
@@ -137,14 +147,35 @@ func (c *View) advanceCluster(previous *Cluster, kind Kind) error {
 		return nil
 	}
 	if c.Log != ids.DefaultLog {
-		return refuseClusterChange(kind, c.Log)
+		return c.refuseClusterChange(kind)
 	}
 	c.ClusterEpoch = ids.ClusterEpoch(c.Epoch)
 	return nil
 }
 
-func refuseClusterChange(kind Kind, log ids.LogID) error {
-	return Refuse("this %s change concerns the whole cluster, so it must name the log `default`, not log %d", kind, log)
+func (c *Configuration) refuseClusterChange(kind Kind) error {
+	return Refuse("this %s change concerns the whole cluster, not log %s; repeat it without --log or EPOCHLOG_LOG", kind, c.GetName())
+}
+
+// IsClusterWide reports whether the change applies only to ids.DefaultLog, because it concerns what all logs share.
+func (c *Change) IsClusterWide() bool {
+	switch c.Kind {
+	case KindAddWitness, KindRemoveWitness, KindPromoteWitness, KindReadmitWitness, KindPauseFailover, KindRevoke,
+		KindRebalance, KindFinishRebalance, KindFinishDrain:
+		return true
+	default:
+		return c.Kind == KindSetPolicy && c.Key == failureTimeoutKey
+	}
+}
+
+func checkTextLengths(change Change) error {
+	switch {
+	case len(change.Reason) > MaxTextBytes:
+		return Refuse("reason has %d bytes; the limit is %d", len(change.Reason), MaxTextBytes)
+	case max(len(change.Request), len(change.Name), len(change.Key), len(change.Value)) > MaxTextBytes:
+		return Refuse("request_id, name, key and value are limited to %d bytes each", MaxTextBytes)
+	}
+	return nil
 }
 
 func checkPreconditions(current *Configuration, change Change) error {
@@ -154,10 +185,12 @@ func checkPreconditions(current *Configuration, change Change) error {
 		return Refuse("unknown kind of change %.64q", change.Kind)
 	case change.Log != current.Log:
 		return Refuse("the change is for log %d, not for log %d", change.Log, current.Log)
-	case len(change.Reason) > MaxTextBytes:
-		return Refuse("reason has %d bytes; the limit is %d", len(change.Reason), MaxTextBytes)
-	case max(len(change.Request), len(change.Name), len(change.Key), len(change.Value)) > MaxTextBytes:
-		return Refuse("request_id, name, key and value are limited to %d bytes each", MaxTextBytes)
+	case current.IsDeleted && change.Kind == KindDeleteLog:
+		return ErrAlreadyDone
+	case current.IsDeleted:
+		return Refuse("log %s was deleted", current.Name)
+	case current.Log != ids.DefaultLog && change.IsClusterWide():
+		return current.refuseClusterChange(change.Kind)
 	case change.IfEpoch == 0 && origin != OriginOperator:
 		return Refuse("a %s change must set if_epoch", change.Kind)
 	case change.IfEpoch != 0 && change.IfEpoch != current.Epoch:
@@ -166,7 +199,7 @@ func checkPreconditions(current *Configuration, change Change) error {
 	case origin == OriginPrimary && (change.Proposer != current.Primary() || change.Proposer.Boot == ""):
 		return Refuse("only the primary of term %d may propose a %s change", current.Term, change.Kind)
 	}
-	return nil
+	return checkTextLengths(change)
 }
 
 // clone copies everything that a rule may edit. Member.History is shared,

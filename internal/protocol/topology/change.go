@@ -12,7 +12,15 @@ type Kind string
 
 // Changes that an operator proposes.
 const (
-	// KindAddStandby adds Member as joining, under a new ID.
+	// KindCreateLog creates the log Name with Placement and Settings. CreateLog applies it, and Apply refuses it.
+	KindCreateLog Kind = "create_log"
+	// KindDeleteLog gives the log its last record, which has IsDeleted.
+	KindDeleteLog Kind = "delete_log"
+	// KindSetPlacement replaces the log's Placement. The witnesses then move its replicas.
+	KindSetPlacement Kind = "set_placement"
+	// KindRebalance sets Cluster.IsRebalancing, or clears it if Value is CancelRebalance.
+	KindRebalance Kind = "rebalance"
+	// KindAddStandby adds Member as joining, under a new ID: a node for ids.DefaultLog, and a replica on a node for any other log.
 	KindAddStandby Kind = "add_standby"
 	// KindRemoveStandby removes Name, or marks it retiring if it is in the
 	// commit set or reachable.
@@ -102,6 +110,10 @@ const (
 	// KindAdopt continues from Evidence.Configuration, a later epoch that the
 	// witnesses committed and then lost with their disks.
 	KindAdopt Kind = "adopt"
+	// KindFinishDrain lets the retiring member Name of ids.DefaultLog leave, because no other log names its node.
+	KindFinishDrain Kind = "finish_drain"
+	// KindFinishRebalance clears Cluster.IsRebalancing.
+	KindFinishRebalance Kind = "finish_rebalance"
 	// KindPromoteWitness gives the learner Witness.ID a vote.
 	KindPromoteWitness Kind = "promote_witness"
 	// KindReadmitWitness makes Witness.ID, whose disk is empty, a learner under
@@ -160,6 +172,13 @@ type Change struct {
 
 	// IsMerged is Archive.IsSuspectedMerged.
 	IsMerged bool `json:"merged,omitempty"`
+
+	Placement Placement `json:"placement,omitzero"`
+	Settings  []Setting `json:"settings,omitempty"`
+	// Replicas is set by a witness for KindCreateLog, as is Log. It has the primary, its successors in order, and then the others.
+	Replicas []InitialReplica `json:"replicas,omitempty"`
+	// HasOtherLogs is set by a witness for the removal of a node, unless ids.DefaultLog is the only log and none is being created.
+	HasOtherLogs bool `json:"has_other_logs,omitempty"`
 
 	// RestoredHidden is the Hidden of a Loss whose records are readable again.
 	RestoredHidden []OffsetRange `json:"restored_hidden,omitempty"`

@@ -22,6 +22,8 @@ type Cluster struct {
 	// FailureTimeout is how long a witness's probes must fail before it finds a primary unreachable.
 	FailureTimeout      time.Duration `json:"failure_timeout_ns,omitempty"`
 	FailoverPausedUntil time.Time     `json:"failover_paused_until,omitzero"`
+	// IsRebalancing is true from an operator's request until no move evens the load further.
+	IsRebalancing bool `json:"rebalancing,omitempty"`
 	// Revocations lists the certificates that every process refuses.
 	Revocations []Revocation `json:"revocations,omitempty"`
 	// RemovedWitnesses names the latest removed witnesses, so that repeating a
@@ -37,9 +39,16 @@ type Cluster struct {
 
 // Node is a data node, whichever logs it is a member of.
 type Node struct {
-	Name    string `json:"name"`
-	Site    string `json:"site"`
-	Address string `json:"address"`
+	// ID is its member ID in ids.DefaultLog, which a resync changes.
+	ID      ids.MemberID `json:"id,omitempty"`
+	Name    string       `json:"name"`
+	Site    string       `json:"site"`
+	Address string       `json:"address"`
+	// SyncEligible applies to its replicas of all logs.
+	SyncEligible bool `json:"sync_eligible"`
+	// IsLeaving is the committed intent to remove it. It takes no new replica. MayLoseHistory is that request's AllowHistoryLoss.
+	IsLeaving      bool `json:"leaving,omitempty"`
+	MayLoseHistory bool `json:"may_lose_history,omitempty"`
 }
 
 // Witness is a member of the Raft group.

@@ -19,6 +19,7 @@ func listClusterChanges() []Change {
 		{Kind: KindReadmitWitness, Witness: Witness{ID: 10}},
 		{Kind: KindAddStandby, Member: Member{Name: "east-2", Site: "east", Address: "east-2:7400"}},
 		{Kind: KindRevoke, Revocation: Revocation{Name: "application"}},
+		{Kind: KindRebalance},
 		{Kind: KindPauseFailover, Until: testTime.Add(time.Hour)},
 		{Kind: KindSetPolicy, Key: "failure_timeout", Value: "5s"},
 	}
@@ -68,10 +69,14 @@ func requireRefusal(t *testing.T, current *View, change Change, expected string)
 
 func TestOnlyTheDefaultLogChangesTheCluster(t *testing.T) {
 	current := newRunningConfiguration(t)
-	current.Log = 7
+	current.Log, current.Name = 7, "orders"
 	for _, change := range listClusterChanges() {
 		change.Log = current.Log
-		requireRefusal(t, current, change, "must name the log `default`, not log 7")
+		expected := "concerns the whole cluster, not log orders"
+		if change.Kind == KindAddStandby {
+			expected = "needs a node of the cluster"
+		}
+		requireRefusal(t, current, change, expected)
 	}
 }
 

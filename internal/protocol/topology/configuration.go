@@ -2,6 +2,7 @@ package topology
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
@@ -11,7 +12,17 @@ import (
 type Configuration struct {
 	Cluster ids.ClusterID `json:"cluster"`
 	Log     ids.LogID     `json:"log,omitempty"`
-	Epoch   ids.Epoch     `json:"epoch"`
+	// Name is empty for ids.DefaultLog. Use GetName.
+	Name  string    `json:"name,omitempty"`
+	Epoch ids.Epoch `json:"epoch"`
+	// CreatedAt is by the clock of a witness. It is zero for ids.DefaultLog.
+	CreatedAt time.Time `json:"created_at,omitzero"`
+	// IsDeleted makes this record the log's tombstone, and its last. Members and Tombstones name the nodes that may still have files.
+	IsDeleted bool `json:"deleted,omitempty"`
+	// Placement is zero for ids.DefaultLog. Use GetPlacement.
+	Placement Placement `json:"placement,omitzero"`
+	// IsHomeSitePending is true from a change of the home site until the primary is there.
+	IsHomeSitePending bool `json:"home_site_pending,omitempty"`
 	// Term is 0 until the first primary is appointed.
 	Term ids.Term `json:"term"`
 	// CommitSet is the primary, then its synchronous standbys in order of
@@ -107,6 +118,12 @@ type Member struct {
 	// set and others have its log. MayLoseHistory is that request's AllowHistoryLoss.
 	Retiring       bool `json:"retiring,omitempty"`
 	MayLoseHistory bool `json:"may_lose_history,omitempty"`
+	// IsDraining keeps a retiring member of ids.DefaultLog, and so its node, until no other log has a replica there.
+	IsDraining bool `json:"draining,omitempty"`
+	// Replaces names the member that leaves once this one is active.
+	Replaces string `json:"replaces,omitempty"`
+	// HoldNodeID was the ID of its node when its hold was last dropped. It is 0 in ids.DefaultLog.
+	HoldNodeID ids.MemberID `json:"hold_node_id,omitempty"`
 	// History, if set, makes this member keep log for longer than the policy.
 	History *HistoryWindow `json:"history,omitempty"`
 	// WindowsEpoch added the member or last changed its windows.

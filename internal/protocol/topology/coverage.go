@@ -357,7 +357,7 @@ func (c *Configuration) findAssessedLoss(a *assessment, change Change) ids.Range
 // waits for the policy's window to have its copies, as far as holderCount other members allow.
 func (c *Configuration) MayLeave(member *Member, copies []Copy, holderCount int) bool {
 	a := c.assessCopies(member.ID, copies)
-	if !member.MayLoseHistory && len(a.findLastCopies()) > 0 {
+	if member.IsDraining || !member.MayLoseHistory && len(a.findLastCopies()) > 0 {
 		return false
 	}
 	expectedCount := min(c.Policy.SyncStandbys+1, holderCount)

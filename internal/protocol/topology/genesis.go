@@ -31,9 +31,7 @@ func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, po
 			return nil, err
 		}
 	}
-	for _, window := range genesis.ListWindows() {
-		genesis.Baseline.Windows = append(genesis.Baseline.Windows, BaselineWindow{ScopedWindow: window})
-	}
+	genesis.initializeBaseline()
 	primary := findElement(genesis.Members, func(member Member) bool { return member.SyncEligible })
 	if primary == nil {
 		return nil, Refuse("no data node is sync_eligible, so none can be the primary")
@@ -50,6 +48,13 @@ func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, po
 		return nil, Refuse("sync_standbys is %d, but only %d standbys are sync_eligible", policy.SyncStandbys, standbyCount)
 	}
 	return genesis, nil
+}
+
+// initializeBaseline makes every window of a new log owed all that it covers.
+func (c *Configuration) initializeBaseline() {
+	for _, window := range c.ListWindows() {
+		c.Baseline.Windows = append(c.Baseline.Windows, BaselineWindow{ScopedWindow: window})
+	}
 }
 
 // InitializeEpochSkips prepares c, a genesis that is created at now, for a first epoch above 1. That of a restored cluster can even exceed the clock.

@@ -18,7 +18,7 @@ type HistoryEntry struct {
 }
 
 // NewHistoryEntry describes the change that turned previous into current.
-// previous is nil for KindGenesis.
+// previous is nil for KindGenesis and KindCreateLog.
 func NewHistoryEntry(previous, current *View, change Change) HistoryEntry {
 	parts := []string{summarizeChange(previous, current, change)}
 	for _, tombstone := range current.Tombstones {
@@ -36,8 +36,24 @@ func summarizeChange(previous, current *View, change Change) string {
 	switch change.Kind {
 	case KindGenesis:
 		return fmt.Sprintf("created the cluster with %d data nodes and %d witnesses", len(current.Members), len(current.Witnesses))
+	case KindCreateLog:
+		return fmt.Sprintf("created log %s with %d replicas and the commit set %s",
+			current.Name, len(current.Members), strings.Join(current.ListCommitSetNames(), ", "))
+	case KindDeleteLog:
+		return "deleted log " + current.Name
+	case KindSetPlacement:
+		return fmt.Sprintf("set the replicas to %s and the home site to %s", current.Placement, current.Placement.HomeSite)
+	case KindRebalance:
+		if !current.IsRebalancing {
+			return "canceled the rebalance"
+		}
+		return "started to rebalance the logs"
+	case KindFinishRebalance:
+		return "finished the rebalance"
+	case KindFinishDrain:
+		return "no other log has a replica on " + change.Name
 	case KindAddStandby:
-		return fmt.Sprintf("added standby %s in site %s", change.Member.Name, change.Member.Site)
+		return fmt.Sprintf("added standby %s in site %s", change.Member.Name, current.FindMemberByName(change.Member.Name).Site)
 	case KindRemoveStandby:
 		if current.FindMemberByName(change.Name) != nil {
 			return "started to retire " + change.Name

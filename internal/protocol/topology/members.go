@@ -29,6 +29,9 @@ func addStandby(c *View, change Change) error {
 	if existing != nil && existing.Retiring {
 		return Refuse("%s is being removed; add it again once the removal is complete", existing.Name)
 	}
+	if existing != nil && c.Log != ids.DefaultLog {
+		return existing.checkRepeatedAddition(Member{History: change.Member.History, SyncEligible: existing.SyncEligible})
+	}
 	if existing != nil && existing.Site == change.Member.Site && existing.Address == change.Member.Address {
 		return existing.checkRepeatedAddition(change.Member)
 	}
@@ -73,18 +76,25 @@ func removeStandby(c *Configuration, change Change) error {
 	// A member stays until the primary has had the other copies verified. A silent one need not, unless it has log that the commit set lacks.
 	subject := c.assessCopies(member.ID, change.Copies).subject
 	hasOlderLog := !c.keepsWindow(nil, member.History) || len(member.SelectFormerWindow(subject.Ranges)) > 0
-	id, mayLeave := member.ID, subject.IsSilent && (change.AllowHistoryLoss || !hasOlderLog)
-	member.Retiring = true
+	// The witnesses move replicas without evidence, which does not show that the member is silent.
+	isSilent := subject.IsSilent && (c.Log == ids.DefaultLog || len(change.Copies) > 0)
+	id, mayLeave := member.ID, isSilent && (change.AllowHistoryLoss || !hasOlderLog)
+	member.Retiring, member.IsDraining = true, change.HasOtherLogs && c.Log == ids.DefaultLog
 	c.completeRemovals(func(member Member) bool { return member.ID == id && mayLeave })
 	return nil
 }
 
 func finishRemoval(c *Configuration, change Change) error {
-	if member := c.FindMemberByName(change.Name); member == nil || !member.Retiring || c.IsInCommitSet(member.ID) {
+	if member := c.FindMemberByName(change.Name); member == nil || !c.isRemovalDue(member) {
 		return Refuse("%.80q is not a retiring member outside the commit set", change.Name)
 	}
 	c.completeRemovals(func(member Member) bool { return member.Name == change.Name })
 	return nil
+}
+
+// isRemovalDue reports whether only the copies of its log can keep member from leaving.
+func (c *Configuration) isRemovalDue(member *Member) bool {
+	return member.Retiring && !member.IsDraining && !c.IsInCommitSet(member.ID)
 }
 
 func resyncStandby(c *View, change Change) error {
@@ -112,7 +122,7 @@ func resyncStandby(c *View, change Change) error {
 	return nil
 }
 
-func setMember(c *Configuration, change Change) error {
+func setMember(c *View, change Change) error {
 	member, err := c.requireMember(change.Name)
 	if err != nil {
 		return err
@@ -127,13 +137,16 @@ func setMember(c *Configuration, change Change) error {
 	}
 }
 
-func (c *Configuration) setSyncEligible(member *Member, value string) error {
+func (c *View) setSyncEligible(member *Member, value string) error {
 	eligible, err := strconv.ParseBool(value)
 	if err != nil {
 		return Refuse("sync_eligible must be true or false, not %q", value)
 	}
 	if eligible == member.SyncEligible {
 		return ErrAlreadyDone
+	}
+	if node := c.FindNode(member.Name); c.Log != ids.DefaultLog && (node == nil || node.SyncEligible != eligible) {
+		return Refuse("sync_eligible belongs to the node, for all its logs; repeat the change without --log or EPOCHLOG_LOG")
 	}
 	if !eligible {
 		if member.ID == c.Primary().Member && c.Policy.SyncStandbys == 0 {
@@ -172,8 +185,14 @@ func finishJoin(c *Configuration, change Change) error {
 	return c.transitionMember(change.Name, StateActive, StateJoining)
 }
 
-func dropHold(c *Configuration, change Change) error {
-	return c.transitionMember(change.Name, StateNeedsResync, StateJoining, StateActive)
+func dropHold(c *View, change Change) error {
+	if err := c.transitionMember(change.Name, StateNeedsResync, StateJoining, StateActive); err != nil {
+		return err
+	}
+	if node := c.FindNode(change.Name); node != nil && c.Log != ids.DefaultLog {
+		c.FindMemberByName(change.Name).HoldNodeID = node.ID
+	}
+	return nil
 }
 
 func rejoinMember(c *Configuration, change Change) error {
@@ -200,16 +219,21 @@ func (c *Configuration) requireMember(name string) (*Member, error) {
 	if member := c.FindMemberByName(name); member != nil {
 		return member, nil
 	}
+	if c.Log != ids.DefaultLog {
+		return nil, Refuse("no data node named %.80q has a replica of log %s", name, c.Name)
+	}
 	return nil, Refuse("no data node is named %.80q", name)
 }
 
 // insertMember adds a member under a new ID. A tombstone of that name is no
 // longer needed, since the old ID matches no member.
-func (c *View) insertMember(member Member, state State) error {
-	if c.Log != ids.DefaultLog {
-		return refuseClusterChange(KindAddStandby, c.Log)
+func (c *View) insertMember(member Member, state State) (err error) {
+	if c.Log == ids.DefaultLog {
+		member.Replaces, err = "", c.checkNewProcess(member.Name, member.Site, member.Address)
+	} else {
+		member, err = c.describeReplica(member)
 	}
-	if err := c.checkNewProcess(member.Name, member.Site, member.Address); err != nil {
+	if err != nil {
 		return err
 	}
 	if len(c.Members) >= MaxMembers {
@@ -223,27 +247,27 @@ func (c *View) insertMember(member Member, state State) error {
 		member.History = &window
 	}
 	member.ID, member.State, member.Retiring, member.MayLoseHistory, member.ArchiveHold = ids.MemberID(c.allocateID()), state, false, false, nil
+	member.IsDraining, member.HoldNodeID = false, 0
 	c.Members = append(c.Members, member)
-	c.updateNodes()
+	if c.Log == ids.DefaultLog {
+		c.updateNodes()
+	}
 	c.Tombstones = slices.DeleteFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.Member.Name == member.Name })
 	return nil
 }
 
-// completeRemovals turns the retiring members outside the commit set that may leave into
-// tombstones. Dropping the oldest tombstones is safe: a node is refused because
-// it is not a member, and its tombstone only improves the message.
+// completeRemovals turns the retiring members outside the commit set that may leave into tombstones.
 func (c *Configuration) completeRemovals(mayLeave func(Member) bool) {
 	var remaining []Member
 	for _, member := range c.Members {
-		if member.Retiring && !c.IsInCommitSet(member.ID) && mayLeave(member) {
-			member.Retiring, member.MayLoseHistory = false, false
+		if c.isRemovalDue(&member) && mayLeave(member) {
+			member.Retiring, member.MayLoseHistory, member.Replaces = false, false, ""
 			c.Tombstones = append(c.Tombstones, Tombstone{Member: member, Removed: c.Epoch + 1})
 		} else {
 			remaining = append(remaining, member)
 		}
 	}
 	c.Members = remaining
-	c.Tombstones = c.Tombstones[max(0, len(c.Tombstones)-MaxTombstones):]
 	c.clearUnusableSwitchoverTarget()
 }
 

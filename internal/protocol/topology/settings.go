@@ -79,7 +79,7 @@ func setPolicy(c *View, change Change) error {
 	timeout, err := units.ParseDuration(change.Value)
 	switch {
 	case err != nil:
-		return refusePolicyValue(change, err)
+		return refusePolicyValue(change.Key, change.Value, err)
 	case timeout == c.FailureTimeout:
 		return ErrAlreadyDone
 	}
@@ -87,8 +87,13 @@ func setPolicy(c *View, change Change) error {
 	return ValidateFailureTimeout(timeout)
 }
 
-func refusePolicyValue(change Change, cause error) error {
-	return Refuse("cannot set policy key %q to %q: %v", change.Key, change.Value, cause)
+func refusePolicyValue(key, value string, cause error) error {
+	return Refuse("cannot set policy key %q to %q: %v", key, value, cause)
+}
+
+// isSameSetting reports whether each of two policy keys replaces the value of the other.
+func isSameSetting(left, right string) bool {
+	return left == right || strings.HasPrefix(left, "history_") && strings.HasPrefix(right, "history_")
 }
 
 func setLogPolicy(c *Configuration, change Change) error {
@@ -97,7 +102,7 @@ func setLogPolicy(c *Configuration, change Change) error {
 	}
 	previous := c.Policy
 	if err := c.Policy.setValue(change.Key, change.Value); err != nil {
-		return refusePolicyValue(change, err)
+		return refusePolicyValue(change.Key, change.Value, err)
 	}
 	if err := c.Policy.Validate(); err != nil {
 		return err

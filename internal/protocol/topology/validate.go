@@ -42,6 +42,11 @@ func (c *Configuration) Validate() error {
 	if len(c.CommitSet) == 0 {
 		return Refuse("epoch %d has no commit set", c.Epoch)
 	}
+	if c.Name != "" {
+		if err := ValidateLogName(c.Name); err != nil {
+			return err
+		}
+	}
 	for _, process := range c.CommitSet {
 		if c.FindMember(process.Member) == nil {
 			return Refuse("the commit set of epoch %d names member ID %d, which is not a member", c.Epoch, process.Member)

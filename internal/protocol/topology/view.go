@@ -25,7 +25,7 @@ func NewView(cluster *Cluster, configuration *Configuration) *View {
 }
 
 // viewDocument is the configuration of the API, and the one that releases with a single record stored.
-// It omits the fields of Cluster that follow from the record of ids.DefaultLog.
+// For ids.DefaultLog, it omits the fields of Cluster that follow from that log's record.
 type viewDocument struct {
 	Configuration
 	Cluster
@@ -39,11 +39,14 @@ type viewDocument struct {
 func (c View) MarshalJSON() ([]byte, error) {
 	document := viewDocument{Configuration: c.Configuration, Cluster: c.Cluster}
 	document.Policy.Policy, document.Policy.FailureTimeout = c.Policy, c.FailureTimeout
-	document.ClusterID, document.ClusterEpoch, document.Nodes, document.FailureTimeout = "", 0, nil, 0
+	document.ClusterID, document.FailureTimeout = "", 0
+	if c.Log == ids.DefaultLog {
+		document.ClusterEpoch, document.Nodes = 0, nil
+	}
 	return json.Marshal(document)
 }
 
-// UnmarshalJSON implements json.Unmarshaler. The cluster's epoch becomes that of the log, which is the latest that it can have been.
+// UnmarshalJSON implements json.Unmarshaler. For ids.DefaultLog, the cluster's epoch becomes the log's: the latest that it can have been.
 func (c *View) UnmarshalJSON(data []byte) error {
 	var document viewDocument
 	if err := json.Unmarshal(data, &document); err != nil {
@@ -51,8 +54,11 @@ func (c *View) UnmarshalJSON(data []byte) error {
 	}
 	*c = View{document.Cluster, document.Configuration}
 	c.Policy, c.FailureTimeout = document.Policy.Policy, document.Policy.FailureTimeout
-	c.ClusterID, c.ClusterEpoch = c.Configuration.Cluster, ids.ClusterEpoch(c.Epoch)
-	c.updateNodes()
+	c.ClusterID = c.Configuration.Cluster
+	if c.Log == ids.DefaultLog {
+		c.ClusterEpoch = ids.ClusterEpoch(c.Epoch)
+		c.updateNodes()
+	}
 	return nil
 }
 
@@ -60,7 +66,10 @@ func (c *View) UnmarshalJSON(data []byte) error {
 func (c *View) updateNodes() {
 	c.Nodes = nil
 	for _, member := range c.Members {
-		c.Nodes = append(c.Nodes, Node{member.Name, member.Site, member.Address})
+		c.Nodes = append(c.Nodes, Node{
+			ID: member.ID, Name: member.Name, Site: member.Site, Address: member.Address,
+			SyncEligible: member.SyncEligible, IsLeaving: member.Retiring, MayLoseHistory: member.MayLoseHistory,
+		})
 	}
 }
 
