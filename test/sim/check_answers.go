@@ -26,7 +26,8 @@ func (n *nodeShell) selectKept(set ids.RangeSet) (kept ids.RangeSet) {
 func (r *replica) getUnknownTo(observer *host) ids.RangeSet {
 	s := r.sim
 	since, primary := s.now-minReachableAge, s.getNode(s.getPrimaryHost())
-	if r.isReachableSince(since) && s.getReplica(observer).isReachableSince(since) && r.admittedAt < since && primary != nil && primary.isPrimary {
+	isReachable := r.isReachableSince(since) && s.getReplica(observer).isReachableSince(since)
+	if isReachable && r.admittedAt < since && primary != nil && primary.isPrimary {
 		return nil
 	}
 	return r.unreported

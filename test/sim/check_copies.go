@@ -24,7 +24,8 @@ func (s *logSimulation) checkDroppedCopy(holder string, dropped ids.RangeSet, de
 	gone = s.selectFollowed(gone)
 	for _, h := range s.listMemberHosts(newest) {
 		covered := s.selectCoveredSince(gone, h, decidedIn)
-		if last := s.findRecords(covered.Subtract(s.getReplica(h).destroyed).Subtract(s.getFlipped(h)).Subtract(s.objects.destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
+		destroyed := s.getReplica(h).destroyed.Union(s.getFlipped(h)).Union(s.objects.destroyed)
+		if last := s.findRecords(covered.Subtract(destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
 			s.fail(checkCopies, "%s gave up the last copy of %+v, which a window of %s covers", holder, last.Start, h)
 		}
 		s.checkEmptiedWindow(holder, gone, h, decidedIn)
@@ -43,11 +44,12 @@ func (s *logSimulation) checkDroppedCopy(holder string, dropped ids.RangeSet, de
 // checkEmptiedWindow requires that no trim or shorter window deletes the last copy of log that h had lost with
 // its disk before that change. Only a lack of space, or the end of its hold, may.
 func (s *logSimulation) checkEmptiedWindow(holder string, gone ids.RangeSet, h *host, decidedIn ids.Epoch) {
-	if s.getReplica(h).lostDataIn == 0 || decidedIn <= s.getReplica(h).lostDataIn || s.hasSmallDisk || s.hasLostHoldSince(h, s.getReplica(h).lostDataIn) {
+	r := s.getReplica(h)
+	if r.lostDataIn == 0 || decidedIn <= r.lostDataIn || s.hasSmallDisk || s.hasLostHoldSince(h, r.lostDataIn) {
 		return
 	}
-	emptied := gone.Intersect(s.ledger.causes.getUnrepaired(s.getReplica(h))).Subtract(s.getReplica(h).flippedSegments) // Its report need not show a flipped bit.
-	deleted := s.selectCovered(s.selectCoveredSince(emptied, h, s.getReplica(h).lostDataIn), getPolicyClaim(s.getConfiguration(s.getReplica(h).lostDataIn)))
+	emptied := gone.Intersect(s.ledger.causes.getUnrepaired(r)).Subtract(r.flippedSegments) // Its report need not show a flipped bit.
+	deleted := s.selectCovered(s.selectCoveredSince(emptied, h, r.lostDataIn), getPolicyClaim(s.getConfiguration(r.lostDataIn)))
 	if last := s.findRecords(deleted); last != nil {
 		s.fail(checkCopies, "%s deleted the last copy of %+v, which the window of the emptied %s covers", holder, last.Start, h)
 	}
@@ -153,7 +155,8 @@ func (s *logSimulation) checkDepartures(previous, next *topology.View, change to
 // inheritClaim covers what the member had when the guard examined it. Its backfill may have gone on since.
 func (s *logSimulation) inheritClaim(configuration *topology.View, member *topology.Member, change topology.Change) {
 	if h := s.hostsByAddress[member.Address]; member.History != nil && !change.AllowHistoryLoss {
-		had := s.getCopy(h).Intersect(ids.NewRangeSet(s.operations[change.Request].disks.stored[h].log...)).Subtract(ids.NewSuffix(ids.Point{Position: s.getReplica(h).removalRequestedAt.saved}))
+		had := s.getCopy(h).Intersect(ids.NewRangeSet(s.operations[change.Request].disks.stored[h].log...))
+		had = had.Subtract(ids.NewSuffix(ids.Point{Position: s.getReplica(h).removalRequestedAt.saved}))
 		s.ledger.inherited = append(s.ledger.inherited, inheritedClaim{listClaims(configuration, member)[1], member.Name, had})
 	}
 }
@@ -194,7 +197,8 @@ func (s *logSimulation) checkCopyCount(leaving *host, next *topology.View) {
 		return
 	}
 	// uncopied[count] is the log that has fewer than count + 1 copies.
-	window := s.selectCovered(s.selectFollowed(s.getCopy(leaving)), getPolicyClaim(next)).Subtract(ids.NewSuffix(ids.Point{Position: s.getReplica(leaving).removalRequestedAt.saved}))
+	window := s.selectCovered(s.selectFollowed(s.getCopy(leaving)), getPolicyClaim(next))
+	window = window.Subtract(ids.NewSuffix(ids.Point{Position: s.getReplica(leaving).removalRequestedAt.saved}))
 	uncopied, reachableCount := slices.Repeat([]ids.RangeSet{window}, next.Policy.SyncStandbys+1), 0
 	for _, h := range s.listMemberHosts(next) {
 		if !findMemberAt(next, h).Retiring && s.getReplica(h).isReachableSince(s.now-minReachableAge) {
@@ -234,10 +238,11 @@ func (s *logSimulation) observeDisturbances() {
 	// Once every member has heard of a node's log, no later fault makes it unknown again.
 	members := s.listMemberHosts(s.getNewest())
 	for _, h := range members {
-		s.ledger.causes.forgetReportedReleases(s.getReplica(h))
-		if s.getReplica(h).unreported != nil && !slices.ContainsFunc(members, func(observer *host) bool { return s.getReplica(h).getUnknownTo(observer) != nil }) {
-			s.ledger.gone = s.ledger.gone.Subtract(s.getCopy(h).Intersect(s.getReplica(h).unreported))
-			s.getReplica(h).unreported, s.getReplica(h).admitted = nil, nil
+		r := s.getReplica(h)
+		s.ledger.causes.forgetReportedReleases(r)
+		if r.unreported != nil && !slices.ContainsFunc(members, func(observer *host) bool { return r.getUnknownTo(observer) != nil }) {
+			s.ledger.gone = s.ledger.gone.Subtract(s.getCopy(h).Intersect(r.unreported))
+			r.unreported, r.admitted = nil, nil
 		}
 	}
 }

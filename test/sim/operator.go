@@ -279,7 +279,8 @@ func (s *logSimulation) addWitness() {
 // can no longer take effect.
 func (s *logSimulation) removeWitness() {
 	newest := s.getNewest()
-	if !slices.ContainsFunc(newest.Witnesses, func(w topology.Witness) bool { return s.hostsByAddress[w.Address].disk.hasWitnessRegressed }) {
+	hasRegressed := func(listed topology.Witness) bool { return s.hostsByAddress[listed.Address].disk.hasWitnessRegressed }
+	if !slices.ContainsFunc(newest.Witnesses, hasRegressed) {
 		s.witnessRemovalEpoch = newest.Epoch
 		s.submitAnywhere(topology.Change{Kind: topology.KindRemoveWitness, Name: drawElement(s.random, newest.Witnesses...).Name, IfEpoch: newest.Epoch})
 	}

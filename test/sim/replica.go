@@ -171,7 +171,8 @@ func (r *replica) recordDataLoss() {
 // and reports whether any remains.
 func (r *replica) hasFlippedBit() bool {
 	d := r.getDisk()
-	if n := r.node; len(d.flips) > 0 && n != nil && !n.hasEnded && !n.isInsideFlush && !d.hasFailedSync { // Otherwise the write may yet be lost.
+	// During a flush or after a failed sync, the write may yet be lost.
+	if n := r.node; len(d.flips) > 0 && n != nil && !n.hasEnded && !n.isInsideFlush && !d.hasFailedSync {
 		d.flips = slices.DeleteFunc(d.flips, func(flip bitFlip) bool { return d.readByte(flip.path, flip.offset) != int(flip.value) })
 	}
 	return len(d.flips) > 0

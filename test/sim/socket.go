@@ -50,8 +50,11 @@ func (p *process) openSocket(handler socketHandler) *socket {
 	return opened
 }
 
-// dial connects to the replica of log on a data node. accept returns the handler of the node's end.
-func (p *process) dial(to wire.Endpoint, log *logSimulation, handler socketHandler, accept func(*nodeShell, *socket) socketHandler) *socket {
+// acceptor returns the handler of a node's end of a connection.
+type acceptor func(*nodeShell, *socket) socketHandler
+
+// dial connects to the replica of log on a data node.
+func (p *process) dial(to wire.Endpoint, log *logSimulation, handler socketHandler, accept acceptor) *socket {
 	s, local, target := p.sim, p.openSocket(handler), p.sim.resolveEndpoint(to)
 	if target == nil {
 		return local
