@@ -95,7 +95,7 @@ func (l *Log) restoreFromJournal(journaled *journalContent) (unverified *extent,
 	if len(spans) == 0 {
 		return nil, nil
 	}
-	if !l.store.isSecondRecovery {
+	if !l.isSecondRecovery {
 		return nil, errReadAgain
 	}
 	targets := []extent{{l.writer.segment, ids.UnboundedPoint}}

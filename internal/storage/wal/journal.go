@@ -24,8 +24,8 @@ import (
 //
 // Each log has its own generations and fence. The rules:
 //
-//  1. A page is overwritten only once its bytes are in the segments of its log. After a start, no
-//     page is until every log has stored what it replayed.
+//  1. A page is overwritten only once its bytes are in the segments of its log, or copied as closed.go describes.
+//     After a start, no page is until every log has stored what it replayed.
 //  2. Within a generation, a position always has the same byte. So each start and each truncation
 //     ends the generation, and the next begins only once the segments have all durable log.
 //  3. A truncation stores a fence in the manifest before it removes anything. So does a start that
@@ -81,8 +81,8 @@ type journal struct {
 	filledBytes int64
 	// recovered is what the ring had at the start. It has pages only for the logs that are not open.
 	recovered journalImage
-	// deletedGenerations holds the last generation of each log that this process has deleted.
-	deletedGenerations map[ids.LogID]journalGeneration
+	// lastGenerations holds the last generation in the ring of each log that was deleted or closed.
+	lastGenerations map[ids.LogID]journalGeneration
 
 	// The other fields belong to the caller of StartJournalWrite.
 	// live holds the writes that the segments may lack, oldest first. The next one starts at nextOffset.
@@ -140,12 +140,17 @@ func (l *Log) StartJournalWrite() *JournalWrite {
 		if l.copyFromCache(page[pageHeaderBytes:length], from) != nil {
 			return nil // A Flush has stored it meanwhile.
 		}
-		appendFlushMark(appendFields(page[:envelope.HeaderSize], uint64(l.id), uint64(l.journal.generation), uint64(from)), w.startMark)
-		envelope.Seal(page[:length], FormatVersion)
-		clear(page[length:])
+		sealPage(page, length, l.id, l.journal.generation, from, w.startMark)
 		from += ids.Position(length - pageHeaderBytes)
 	}
 	return w
+}
+
+// sealPage writes the header of a page whose payload ends at index length.
+func sealPage(page []byte, length int, log ids.LogID, generation journalGeneration, position ids.Position, mark flushMark) {
+	appendFlushMark(appendFields(page[:envelope.HeaderSize], uint64(log), uint64(generation), uint64(position)), mark)
+	envelope.Seal(page[:length], FormatVersion)
+	clear(page[length:])
 }
 
 func (j *journal) takeBuffer(size int64) (buffer []byte) {
@@ -424,9 +429,18 @@ type journalImage struct {
 	fileBytes    int64
 }
 
-// readJournal returns an empty result if there is no file.
+// readJournal reads the ring, and the pages that were copied out of it.
 func readJournal(fileSystem vfs.FS, directory string) (journalImage, error) {
-	data, unreadableOffsets, err := vfs.SalvageBlocks(fileSystem, filepath.Join(directory, journalName))
+	image, err := readPages(fileSystem, filepath.Join(directory, journalName))
+	if err == nil {
+		err = image.addCopiedPages(fileSystem, directory)
+	}
+	return image, err
+}
+
+// readPages returns an empty result if there is no file.
+func readPages(fileSystem vfs.FS, path string) (journalImage, error) {
+	data, unreadableOffsets, err := vfs.SalvageBlocks(fileSystem, path)
 	if err = ignoreError(err, fs.ErrNotExist); err != nil {
 		return journalImage{}, fmt.Errorf("read the journal: %w", err)
 	}
@@ -541,10 +555,12 @@ func (l *Log) replayJournal(content *journalContent) error {
 	if err := l.Append(content.selectBatches(l.state)); err != nil {
 		return err
 	}
-	if l.state.Durable = l.state.End; l.state.Stored != l.state.End {
-		// The pages may be anywhere. A live write at nextOffset leaves no space in the ring.
-		j := &l.store.journal
-		j.live = append(j.live, liveWrite{j.nextOffset, l, l.journal.generation, l.state.End.Position})
-	}
+	l.state.Durable = l.state.End
 	return ignoreError(l.Flush(), ErrNoSpace)
+}
+
+// pinRing refuses all writes until l has stored its log before end, whose pages may be anywhere.
+// A live write at nextOffset leaves no space in the ring.
+func (j *journal) pinRing(l *Log, end ids.Position) {
+	j.live = append(j.live, liveWrite{j.nextOffset, l, l.journal.generation, end})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -19,44 +20,132 @@ import (
 //  2. The marker is removed last, so recovery finishes a deletion, and never opens a part of a log.
 //  3. A log can return to a node under the same ID. Its first manifest has a fence that voids the pages of the earlier one.
 //  4. Every earlier build refuses the manifest of ids.DefaultLog before such a log exists. It would run the log as a copy of that one.
-const (
-	deletionMarkerName = "deleted"
-	newManifestName    = manifestName + ".tmp"
-)
+const deletionMarkerName = "deleted"
 
-// CreateLog durably creates an empty log, and returns it. If the store has a log with id, it returns that one.
-func (s *Store) CreateLog(id ids.LogID) (*Log, error) {
+// maxConcurrentLogs is how many logs are opened or deleted at once. The file system shares their syncs.
+const maxConcurrentLogs = 32
+
+// runForEach calls run with each index below count.
+func (s *Store) runForEach(count int, run func(index int)) {
+	tasks := make([]func(), count)
+	for index := range tasks {
+		tasks[index] = func() { run(index) }
+	}
+	for chunk := range slices.Chunk(tasks, maxConcurrentLogs) {
+		s.runTasks(chunk)
+	}
+}
+
+// ListLogIDs returns, in order, the logs that are open or closed.
+func (s *Store) ListLogIDs() []ids.LogID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.lock == nil {
-		return nil, ErrClosed
+	logIDs := slices.AppendSeq(slices.Collect(maps.Keys(s.logsByID)), maps.Keys(s.closedLogs))
+	slices.Sort(logIDs)
+	return logIDs
+}
+
+// HasLog reports whether OpenLogs would find the files of a log, and so not create an empty one. It finishes an interrupted deletion.
+func (s *Store) HasLog(id ids.LogID) (bool, error) {
+	names, err := s.fs.List(s.getLogDirectory(id))
+	if slices.Contains(names, deletionMarkerName) {
+		return false, s.DeleteLog(id)
 	}
-	if l := s.findLog(id); l != nil {
-		return l, l.getSnapshot().failure
+	return hasLogFiles(names), ignoreError(err, fs.ErrNotExist)
+}
+
+func hasLogFiles(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return name == manifestName || isSegmentName(name) })
+}
+
+// CreateLog is OpenLogs for one log.
+func (s *Store) CreateLog(id ids.LogID) (*Log, error) {
+	logs, logErrors := s.OpenLogs([]ids.LogID{id})
+	return logs[0], logErrors[0]
+}
+
+// OpenLogs returns each log or its error. It recovers a log that is closed, and durably creates one that has no files.
+// The IDs must differ. A call can be repeated after an error.
+func (s *Store) OpenLogs(logIDs []ids.LogID) (logs []*Log, logErrors []error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	logs, logErrors = make([]*Log, len(logIDs)), make([]error, len(logIDs))
+	storeError := ErrClosed
+	if s.lock != nil {
+		storeError = s.raiseFormatVersion()
+	}
+	s.runForEach(len(logIDs), func(index int) {
+		id, err := logIDs[index], storeError
+		if l := s.logsByID[id]; l != nil {
+			logs[index], logErrors[index] = l, l.getSnapshot().failure
+			return
+		}
+		if err == nil {
+			logs[index], err = s.openLog(id)
+		}
+		if err != nil {
+			logErrors[index] = fmt.Errorf("open %s: %w", s.getLogDirectory(id), markNoSpace(err))
+		}
+	})
+	for _, l := range logs {
+		if l != nil && s.logsByID[l.id] == nil {
+			s.addLog(l)
+			s.releaseClosedLog(l.id)
+		}
+	}
+	s.divideCache()
+	return logs, logErrors
+}
+
+// openLog changes nothing in the store, so several calls may run at once.
+func (s *Store) openLog(id ids.LogID) (*Log, error) {
+	if err := s.finishDeletion(id); err != nil {
+		return nil, err
 	}
 	l := s.newLog(id)
-	err := s.finishDeletion(id)
-	if err == nil {
-		err = l.createManifest()
+	names, err := s.fs.List(l.directory)
+	if l.isNew = !hasLogFiles(names); ignoreError(err, fs.ErrNotExist) != nil {
+		return nil, err
 	}
-	if err == nil {
-		err = s.openLog(l)
+	if l.isNew {
+		if err := l.createManifest(); err != nil {
+			return nil, err
+		}
+	}
+	l.isSecondRecovery = false
+	if err = l.recoverSuspended(); errors.Is(err, errReadAgain) {
+		l = s.newLog(id)
+		l.isSecondRecovery = true
+		err = l.recoverSuspended()
+	}
+	if err == nil && l.state.Stored != l.state.End { // Only the closed log keeps the replayed pages from being overwritten.
+		err = errors.Join(ErrNoSpace, l.closeFiles())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("create log %d: %w", id, markNoSpace(err))
+		return nil, err
 	}
 	return l, nil
 }
 
+// recoverSuspended bounds the memory and the files that many logs take at once. After an error, l is closed.
+func (l *Log) recoverSuspended() error {
+	l.cache.capacity /= maxConcurrentLogs
+	err := l.recoverLog()
+	if err == nil {
+		err = l.Suspend()
+	}
+	if err != nil {
+		return errors.Join(err, l.closeFiles())
+	}
+	return nil
+}
+
 func (l *Log) createManifest() error {
 	s := l.store
-	if err := s.raiseFormatVersion(); err != nil {
-		return err
-	}
 	if err := l.fs.MkdirAll(l.directory); err != nil {
 		return err
 	}
-	first := manifest{fence: journalFence{generation: s.journal.deletedGenerations[l.id]}}
+	first := manifest{fence: journalFence{generation: s.journal.lastGenerations[l.id]}}
 	first.fence.generation = selectContent(s.journal.recovered.pages[l.id], first.fence).generation
 	return vfs.WriteFileAtomic(l.fs, filepath.Join(l.directory, manifestName), bytes.Repeat(first.encode(l.computeManifestBytes(0)), 2))
 }
@@ -76,47 +165,69 @@ func (s *Store) raiseFormatVersion() error {
 	return err
 }
 
-// DeleteLog durably deletes a log and its metadata, but not its quarantines. Every later write of it returns ErrClosed.
-// The caller must have a committed tombstone: a log that the witnesses merely do not list may be its last copy.
-// No journal write of the log may be in progress. DeleteLog succeeds if there is no such log, and can be repeated after an error.
-func (s *Store) DeleteLog(id ids.LogID) error {
+// DeleteLog is DeleteLogs for one log.
+func (s *Store) DeleteLog(id ids.LogID) error { return s.DeleteLogs([]ids.LogID{id})[0] }
+
+// DeleteLogs durably deletes each log and its metadata, but not its quarantines, and returns the error of each. Every later
+// write of it returns ErrClosed. The caller must have a committed tombstone: a log that the witnesses merely do not list may
+// be its last copy. No journal write of the log may be in progress. A deletion succeeds if there is no such log, and can be
+// repeated after an error. The IDs must differ.
+func (s *Store) DeleteLogs(logIDs []ids.LogID) (logErrors []error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.lock == nil {
-		return ErrClosed
+	logErrors = make([]error, len(logIDs))
+	s.closeLogs(logIDs)
+	s.runForEach(len(logIDs), func(index int) { logErrors[index] = s.markDeleted(logIDs[index]) })
+	for index, id := range logIDs {
+		if logErrors[index] == nil {
+			s.releaseDeletedPages(id)
+		}
 	}
-	if id == ids.DefaultLog {
-		return errors.New("the log `default` cannot be deleted")
-	}
-	var err error
-	if l := s.findLog(id); l != nil {
-		err = l.markDeleted()
-	}
-	if err == nil {
-		err = s.finishDeletion(id)
-	}
-	if err != nil {
-		return fmt.Errorf("delete log %d: %w", id, markNoSpace(err))
-	}
-	return nil
+	s.runForEach(len(logIDs), func(index int) {
+		id, err := logIDs[index], logErrors[index]
+		if err == nil {
+			err = s.finishDeletion(id)
+		}
+		if err != nil {
+			logErrors[index] = fmt.Errorf("delete %s: %w", s.getLogDirectory(id), markNoSpace(err))
+		}
+	})
+	return logErrors
 }
 
-func (l *Log) markDeleted() error {
-	s := l.store
-	_ = l.closeFiles() // Their content is not needed.
-	err := s.runWithBallast(func() error {
-		return updateFile(l.fs, filepath.Join(l.directory, deletionMarkerName), func(vfs.File) error { return nil })
-	})
-	if err == nil {
-		err = l.fs.SyncDirectory(l.directory)
+// markDeleted also marks a log that has lost its files, because only finishDeletion deletes its metadata.
+func (s *Store) markDeleted(id ids.LogID) error {
+	switch {
+	case s.lock == nil:
+		return ErrClosed
+	case id == ids.DefaultLog:
+		return errors.New("the log `default` cannot be deleted")
 	}
+	directory := s.getLogDirectory(id)
+	names, err := s.fs.List(directory)
+	if err = ignoreError(err, fs.ErrNotExist); err != nil || len(names) == 0 && s.metadata.GetValue(FormatLogKey(id)) == nil {
+		return err
+	}
+	err = s.runWithBallast(func() error {
+		if err := s.fs.MkdirAll(directory); err != nil {
+			return markNoSpace(err)
+		}
+		return updateFile(s.fs, filepath.Join(directory, deletionMarkerName), func(vfs.File) error { return nil })
+	})
 	if err != nil {
 		return err
 	}
-	s.journal.deletedGenerations[l.id] = l.endJournal().generation
-	s.logs = slices.DeleteFunc(s.logs, func(other *Log) bool { return other == l })
-	s.divideCache()
-	return nil
+	return s.fs.SyncDirectory(directory)
+}
+
+// releaseDeletedPages lets the ring overwrite the pages of a log that no start will recover.
+func (s *Store) releaseDeletedPages(id ids.LogID) {
+	j := &s.journal
+	last := selectContent(j.recovered.pages[id], journalFence{generation: j.lastGenerations[id]}).generation
+	if delete(j.recovered.pages, id); last > 0 {
+		j.lastGenerations[id] = last
+	}
+	s.releaseClosedLog(id)
 }
 
 // finishDeletion does nothing unless the log's directory has a deletion marker.
@@ -156,17 +267,69 @@ func (s *Store) finishDeletion(id ids.LogID) error {
 	return ignoreError(s.fs.Remove(directory), syscall.ENOTEMPTY)
 }
 
-// recoverSubdirectory needs no free space: it skips a log whose creation was interrupted, and may leave a deletion marker.
-func (s *Store) recoverSubdirectory(id ids.LogID) error {
-	names, err := s.fs.List(s.getLogDirectory(id))
-	switch {
-	case err != nil:
+// recoverOtherLogs returns an error only if the store should be recovered again. It keeps the pages of a log that fails.
+func (s *Store) recoverOtherLogs() error {
+	names, err := s.fs.List(s.directory)
+	if err != nil {
 		return err
-	case slices.Contains(names, deletionMarkerName):
-		return ignoreError(markNoSpace(s.finishDeletion(id)), ErrNoSpace)
-	case slices.ContainsFunc(names, func(name string) bool { return name != newManifestName && name != quarantineDirectoryName }):
-		return s.openLog(s.newLog(id))
-	default:
+	}
+	var logs []*Log
+	var copies []ids.LogID
+	for _, name := range names {
+		if id, isLog := parseLogName(name, logDirectoryFormat); isLog {
+			logs = append(logs, s.newLog(id))
+		} else if id, isCopy := parseLogName(name, copiedPagesFormat); isCopy {
+			copies = append(copies, id)
+		}
+	}
+	isFound, logErrors := make([]bool, len(logs)), make([]error, len(logs))
+	s.runForEach(len(logs), func(index int) { isFound[index], logErrors[index] = logs[index].recoverSubdirectory(len(logs)) })
+	for index, l := range logs {
+		switch logError := logErrors[index]; {
+		case errors.Is(logError, errReadAgain) || vfs.IsNoSpace(logError) && s.ballast.getAllocatedBytes() > 0:
+			err = logError
+		case logError != nil:
+			s.addUnrecoveredLog(l)
+		case isFound[index]:
+			s.addRecoveredLog(l)
+			if l.state.Stored == l.state.End && slices.Contains(copies, l.id) {
+				s.releaseClosedLog(l.id)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.journal.recovered.pages)) {
+		if s.closedLogs[id] == nil {
+			s.releaseDeletedPages(id)
+		}
+	}
+	s.journal.recovered.invalidPages = nil // They say nothing about a later opening.
+	if s.divideCache(); len(logs) == 0 {
 		return nil
 	}
+	return s.refreshSpace(s.logs)
+}
+
+// parseLogName returns the log in a name of the store's directory that has format.
+func parseLogName(name, format string) (id ids.LogID, isMatch bool) {
+	_, err := fmt.Sscanf(name, format, &id)
+	return id, err == nil && id != ids.DefaultLog && name == fmt.Sprintf(format, id)
+}
+
+// recoverSubdirectory needs no free space: it skips a log whose creation was interrupted, and may leave a deletion marker.
+func (l *Log) recoverSubdirectory(logCount int) (isFound bool, err error) {
+	names, err := l.fs.List(l.directory)
+	switch {
+	case err != nil:
+		return false, err
+	case slices.Contains(names, deletionMarkerName):
+		return false, ignoreError(markNoSpace(l.store.finishDeletion(l.id)), ErrNoSpace)
+	case !hasLogFiles(names):
+		return false, nil
+	}
+	err = l.recoverSuspended()
+	l.resizeCache(l.store.cacheBytes / ids.Position(logCount))
+	return true, err
 }

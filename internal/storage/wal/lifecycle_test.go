@@ -30,7 +30,7 @@ func requireWholeOrAbsent(t require.Test, image *vfs.Memory, first, second *test
 	recovered := openLog(t, image)
 	requireContent(t, recovered, first.history)
 	store := recovered.store
-	log := store.findLog(secondLogID)
+	log := store.logsByID[secondLogID]
 	require.Equal(t, "whether the metadata has the log", store.GetMetadata().GetValue(FormatLogKey(secondLogID)) != nil, log != nil)
 	if log != nil {
 		requireContent(t, log, second.history)

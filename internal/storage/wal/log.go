@@ -79,6 +79,9 @@ type Log struct {
 	store     *Store
 	id        ids.LogID
 	directory string
+	// isSecondRecovery is set after errReadAgain, and isNew if this opening has created the log.
+	isSecondRecovery, isNew bool
+	maintenanceError        atomic.Pointer[error]
 	// isSuspended is set while the log's files are closed.
 	isSuspended atomic.Bool
 	// throttle is that of the flush in progress, or nil. flushMutex guards it.

@@ -3,47 +3,79 @@ package wal
 import (
 	"errors"
 	"fmt"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-// recentSegmentCount is how many segments predict the length of the next.
-const recentSegmentCount = 4
+const (
+	// recentSegmentCount is how many segments predict the length of the next.
+	recentSegmentCount = 4
+	// maxSpareOwnerCount bounds the logs that have spares, which could otherwise fill the volume.
+	maxSpareOwnerCount = 16
+	// suspendedCheckCount is about how many suspended logs have their directories checked in one step.
+	suspendedCheckCount = 64
+)
 
-// ErrFailed marks an error of Maintain after which no write succeeds. The process should exit:
+// ErrFailed marks an error of Maintain after which no write succeeds. The log should be closed:
 // it may attempt no flush that would tell it so.
 var ErrFailed = errors.New("the log has failed")
 
 // Maintain does one bounded step of background work for each log: it recycles or deletes
 // released segments, refreshes the free space, divides the cache, and prepares the journal and
 // the next segment's file. It reports whether more work is waiting. A full volume is no error.
+//
+// It returns the error of ids.DefaultLog, whose directory has the store's own files; see GetMaintenanceError for the others.
 // ErrFailed is final, as an error of Flush is. Any other error leaves the other work unaffected.
 func (s *Store) Maintain() (more bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.maintenanceCount, s.spareOwnerCount = s.maintenanceCount+1, 0
+	logErrors := make([]error, len(s.logs))
 	run := func(logs []*Log, steps ...maintenanceStep) {
-		for _, l := range logs {
+		for index, l := range logs {
+			s.spareOwnerCount -= min(1, len(l.getSpace().spares))
 			didWork, logError := l.runMaintenanceSteps(steps)
-			if more = more || didWork; err == nil || errors.Is(logError, ErrFailed) {
-				err = logError
+			s.spareOwnerCount += min(1, len(l.getSpace().spares))
+			if more = more || didWork; logErrors[index] == nil || errors.Is(logError, ErrFailed) {
+				logErrors[index] = logError
 			}
 		}
 	}
-	run(s.logs, func(l *Log, _ *snapshot) (bool, error) { return false, l.checkDirectory() }, (*Log).reclaimFiles, (*Log).shrinkSegment)
-	// The journal is in the directory of the first log.
-	run(s.logs[:1], func(*Log, *snapshot) (bool, error) { return false, s.refreshSpace() }, (*Log).prepareJournal, (*Log).resizeBallast)
+	for _, l := range s.logs {
+		s.spareOwnerCount += min(1, len(l.getSpace().spares))
+	}
+	run(s.logs, (*Log).checkDirectoryIfDue, (*Log).reclaimFiles, (*Log).shrinkSegment)
+	run(s.logs[:1], func(*Log, *snapshot) (bool, error) { return false, s.refreshSpace(s.logs) }, (*Log).prepareJournal, (*Log).resizeBallast)
 	run(s.logs, (*Log).storeStartFence, (*Log).prepareSpare, (*Log).shrinkDoublewrite, (*Log).pruneTornTails, (*Log).refreshDiverged)
+	s.copyPinnedPages()
 	s.divideCache()
-	lastError := err
-	s.maintenanceError.Store(&lastError)
-	return more, err
+	for index, l := range s.logs {
+		if logError := logErrors[index]; logError != nil || l.GetMaintenanceError() != nil {
+			l.maintenanceError.Store(&logError)
+		}
+	}
+	return more, logErrors[0]
 }
 
-// GetMaintenanceError returns the error of the last Maintain, without I/O.
+// GetMaintenanceError returns this log's error of the last Maintain, without I/O.
 func (l *Log) GetMaintenanceError() error {
-	if err := l.store.maintenanceError.Load(); err != nil {
+	if err := l.maintenanceError.Load(); err != nil {
 		return *err
 	}
 	return nil
 }
+
+// checkDirectoryIfDue spreads the checks of many suspended logs over the steps. Any write of such a log checks it too.
+func (l *Log) checkDirectoryIfDue(*snapshot) (bool, error) {
+	period := ids.LogID(len(l.store.logs)/suspendedCheckCount + 1)
+	if l.isSuspended.Load() && l.id != ids.DefaultLog && l.id%period != ids.LogID(l.store.maintenanceCount)%period {
+		return false, nil
+	}
+	return false, l.checkDirectory()
+}
+
+// mayAddSpare is for a step of Maintain, during which spareOwnerCount excludes l. A flush without a spare creates its file.
+func (l *Log) mayAddSpare() bool { return l.store.spareOwnerCount < maxSpareOwnerCount }
 
 // maintenanceStep reports whether it did anything.
 type maintenanceStep func(*Log, *snapshot) (bool, error)
@@ -91,10 +123,11 @@ func (s *snapshot) predictFileBytes() int64 {
 // log. It reports whether it did anything.
 func (l *Log) prepareSpare(view *snapshot) (bool, error) {
 	space, size := l.getSpace(), roundUp(view.predictFileBytes(), l.blockSize)
-	if space.volumeFreeBytes < l.reserveBytes && len(space.spares) > 0 {
+	isIdle := l.isSuspended.Load() && len(l.store.logs) > maxSpareOwnerCount // Its turn goes to a log that is written.
+	if len(space.spares) > 0 && (space.volumeFreeBytes < l.reserveBytes || isIdle) {
 		return true, l.discardSpares()
 	}
-	if len(space.spares) > 0 || view.Stored == view.First || space.volumeFreeBytes-size < l.reserveBytes {
+	if len(space.spares) > 0 || isIdle || !l.mayAddSpare() || view.Stored == view.First || space.volumeFreeBytes-size < l.reserveBytes {
 		return false, nil
 	}
 	err := l.addSpare(l.reserveSparePath(), size)

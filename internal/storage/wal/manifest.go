@@ -167,7 +167,7 @@ func (l *Log) recoverManifest() error {
 	if err != nil && !isManifestLost(err) {
 		return err
 	}
-	if errors.Is(err, envelope.ErrCorrupt) && !l.store.isSecondRecovery {
+	if errors.Is(err, envelope.ErrCorrupt) && !l.isSecondRecovery {
 		return errReadAgain
 	}
 	if errors.Is(err, fs.ErrNotExist) {

@@ -41,7 +41,7 @@ func (l *Log) reclaimFiles(view *snapshot) (found bool, failure error) {
 		if file.isReleased() {
 			path = l.getPath(file.segment)
 		}
-		if file.isRecyclable && max(len(space.spares), recycledCount) < space.getMaxSpareCount() &&
+		if file.isRecyclable && max(len(space.spares), recycledCount) < space.getMaxSpareCount() && l.mayAddSpare() &&
 			space.volumeFreeBytes >= l.reserveBytes && file.size <= 2*max(view.predictFileBytes(), l.blockSize) {
 			recycledCount++
 			err = l.recycleFile(path)

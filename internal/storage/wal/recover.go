@@ -73,7 +73,7 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.checkFiles(); err != nil {
 		return err
 	}
-	if err := l.store.refreshSpace(); err != nil {
+	if err := l.store.refreshSpace([]*Log{l}); err != nil {
 		return err
 	}
 	if err := l.replayJournal(&journaled); err != nil {
@@ -82,7 +82,7 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.storeRecoveredMark(); err != nil {
 		return err
 	}
-	l.journal.needsStartFence = l.store.journal.recovered.fileBytes > 0
+	l.journal.needsStartFence = l.store.journal.isReady.Load() && !l.isNew // A first manifest has such a fence.
 	_, err = l.storeStartFence(nil)
 	return ignoreError(err, ErrNoSpace)
 }

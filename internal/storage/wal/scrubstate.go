@@ -100,7 +100,7 @@ func (l *Log) writeScrubState(state scrubState) error {
 func (l *Log) recoverScrubState() error {
 	err := vfs.ReadDocument(l.fs, filepath.Join(l.directory, scrubStateName), scrubStateVersion, &l.storedScrub)
 	switch isCorrupt := errors.Is(err, envelope.ErrCorrupt); {
-	case isCorrupt && !l.store.isSecondRecovery:
+	case isCorrupt && !l.isSecondRecovery:
 		return errReadAgain
 	case isCorrupt || isMediaError(err):
 		return nil // A new pass finds the damage again.

@@ -81,11 +81,11 @@ func (l *Log) getSpace() space {
 	return l.space
 }
 
-// refreshSpace requires the store's mutex.
-func (s *Store) refreshSpace() error {
+// refreshSpace counts only the unflushed log and the spares of logs.
+func (s *Store) refreshSpace(logs []*Log) error {
 	// What Append and Flush consume during the call is counted twice rather than not at all.
-	stored, headroomBytes := make([]ids.Position, len(s.logs)), make([]int64, len(s.logs))
-	for index, l := range s.logs {
+	stored, headroomBytes := make([]ids.Position, len(logs)), make([]int64, len(logs))
+	for index, l := range logs {
 		stored[index] = l.GetState().Stored.Position
 	}
 	volumeFreeBytes, err := s.fs.GetFreeBytes(s.directory)
@@ -94,12 +94,12 @@ func (s *Store) refreshSpace() error {
 	}
 	volumeFreeBytes += s.ballast.getAllocatedBytes() + s.metadata.growthBytes.Load()
 	appendedBytes, reclaimableBytes := s.appendedBytes.Load(), int64(0)
-	for index, l := range s.logs {
+	for index, l := range logs {
 		headroom, reclaimable := l.measureSpace(stored[index])
 		headroomBytes[index] = max(0, headroom) // No other log can use it.
 		volumeFreeBytes, reclaimableBytes = volumeFreeBytes+min(0, headroom), reclaimableBytes+reclaimable
 	}
-	for index, l := range s.logs {
+	for index, l := range logs {
 		l.mutex.Lock()
 		l.space.volumeFreeBytes = volumeFreeBytes
 		l.space.maxAppendedBytes = appendedBytes + volumeFreeBytes + headroomBytes[index] + reclaimableBytes - s.reserveBytes

@@ -65,18 +65,22 @@ type Store struct {
 	// isSecondRecovery is set after errReadAgain.
 	isSecondRecovery bool
 	// appendedBytes counts the appends of all logs.
-	appendedBytes    atomic.Int64
-	maintenanceError atomic.Pointer[error]
+	appendedBytes atomic.Int64
 
-	// mutex serializes CreateLog, DeleteLog, Maintain and Close, and is acquired before any mutex of a log.
+	// mutex serializes the life cycle of logs, Maintain and Close, and is acquired before any mutex of a log.
 	mutex sync.Mutex
-	logs  []*Log
+	// logs and logsByID hold the open logs.
+	logs       []*Log
+	logsByID   map[ids.LogID]*Log
+	closedLogs map[ids.LogID]*closedLog
+	// spareOwnerCount is the number of logs that have a spare, during Maintain. maintenanceCount counts its calls.
+	spareOwnerCount, maintenanceCount int
 	// hasCurrentFormat is set by raiseFormatVersion.
 	hasCurrentFormat bool
 }
 
 // OpenStore locks the data directory and recovers all its logs, of which ids.DefaultLog always
-// exists. All recovered log is durable.
+// exists. All recovered log is durable. Any other log that fails to open stays closed; see OpenLogs.
 func OpenStore(options Options) (*Store, error) {
 	for isSecondRecovery := false; ; {
 		s := newStore(options, isSecondRecovery)
@@ -100,9 +104,11 @@ func newStore(options Options, isSecondRecovery bool) *Store {
 		cacheBytes: ids.Position(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
 
 		isSecondRecovery: isSecondRecovery,
+		logsByID:         map[ids.LogID]*Log{},
+		closedLogs:       map[ids.LogID]*closedLog{},
 	}
 	s.journal.path, s.journal.size = filepath.Join(s.directory, journalName), cmp.Or(options.JournalBytes, DefaultJournalBytes)
-	s.journal.deletedGenerations = map[ids.LogID]journalGeneration{}
+	s.journal.lastGenerations = map[ids.LogID]journalGeneration{}
 	if s.runTasks = options.RunTasks; s.runTasks == nil {
 		s.runTasks = runInTurn
 	}
@@ -122,7 +128,6 @@ func (s *Store) open() (err error) {
 	return nil
 }
 
-// recoverLogs skips no log, because the journal would overwrite its pages.
 func (s *Store) recoverLogs() (err error) {
 	if s.blockSize, err = s.fs.GetBlockSize(filepath.Join(s.dataDirectory, lockName)); err != nil {
 		return err
@@ -134,17 +139,12 @@ func (s *Store) recoverLogs() (err error) {
 	if err := s.loadMetadata(); err != nil {
 		return err
 	}
-	if err := s.openLog(s.newLog(ids.DefaultLog)); err != nil {
-		return err
+	first := s.newLog(ids.DefaultLog)
+	if err := first.recoverLog(); err != nil {
+		return errors.Join(err, first.closeFiles())
 	}
-	names, err := s.fs.List(s.directory)
-	for _, name := range names {
-		var id ids.LogID
-		if _, scanError := fmt.Sscanf(name, logDirectoryFormat, &id); err == nil && scanError == nil && name == formatSubdirectory(id) {
-			err = s.recoverSubdirectory(id)
-		}
-	}
-	return err
+	s.addRecoveredLog(first)
+	return s.recoverOtherLogs()
 }
 
 func formatSubdirectory(id ids.LogID) string {
@@ -158,33 +158,26 @@ func (s *Store) getLogDirectory(id ids.LogID) string {
 	return filepath.Join(s.directory, formatSubdirectory(id))
 }
 
-func (s *Store) findLog(id ids.LogID) *Log {
-	if index := slices.IndexFunc(s.logs, func(l *Log) bool { return l.id == id }); index >= 0 {
-		return s.logs[index]
-	}
-	return nil
-}
-
 func (s *Store) newLog(id ids.LogID) *Log {
-	l := &Log{settings: s.settings, store: s, id: id, directory: s.getLogDirectory(id)}
+	l := &Log{settings: s.settings, store: s, id: id, directory: s.getLogDirectory(id), isSecondRecovery: s.isSecondRecovery}
 	l.cache.capacity = s.cacheBytes
 	l.cache.publish()
 	return l
 }
 
-// openLog recovers l, and adds it to the store.
-func (s *Store) openLog(l *Log) error {
-	s.logs = append(s.logs, l)
-	if err := l.recoverLog(); err != nil {
-		s.logs = s.logs[:len(s.logs)-1]
-		return errors.Join(err, l.closeFiles())
-	}
+func (s *Store) addLog(l *Log) {
+	s.logs, s.logsByID[l.id] = append(s.logs, l), l
 	delete(s.journal.recovered.pages, l.id)
-	s.divideCache()
-	return nil
 }
 
-// ListLogs returns the logs, ids.DefaultLog first.
+// addRecoveredLog runs before the first journal write.
+func (s *Store) addRecoveredLog(l *Log) {
+	if s.addLog(l); l.state.Stored != l.state.End {
+		s.journal.pinRing(l, l.state.End.Position)
+	}
+}
+
+// ListLogs returns the open logs, ids.DefaultLog first.
 func (s *Store) ListLogs() []*Log {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -136,7 +136,7 @@ func (l *Log) keepTornTail(end ids.Point, source string, data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
-	if !l.store.isSecondRecovery {
+	if !l.isSecondRecovery {
 		return errReadAgain
 	}
 	freeBytes, err := l.fs.GetFreeBytes(l.directory)
