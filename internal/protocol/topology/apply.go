@@ -71,7 +71,9 @@ var logRules = map[Kind]rule[Configuration]{
 	KindSettleArchiveRelease: {OriginPrimary, settleArchiveRelease},
 	KindSetArchiveSuspects:   {OriginPrimary, setArchiveSuspects},
 
-	KindFinishDrain: {OriginWitness, finishDrain},
+	KindFinishDrain:   {OriginWitness, finishDrain},
+	KindAdoptLogs:     {OriginWitness, keepRecord},
+	KindAbandonEpochs: {OriginWitness, keepRecord},
 }
 
 // viewRules also read or edit the cluster's record.
@@ -127,7 +129,7 @@ func Apply(current *View, change Change) (*View, error) {
 	next.dropOldTombstones()
 	next.completeMoves()
 	next.Epoch++
-	next.IsAdoption = change.Kind == KindAdopt
+	next.IsAdoption = change.Kind == KindAdopt || change.Kind == KindAdoptLogs
 	next.skipLostEpochs(&current.Configuration, change)
 	next.markReusedOffsets(&current.Configuration, change)
 	next.markChangedWindows(&current.Configuration)
@@ -161,7 +163,7 @@ func (c *Configuration) refuseClusterChange(kind Kind) error {
 func (c *Change) IsClusterWide() bool {
 	switch c.Kind {
 	case KindAddWitness, KindRemoveWitness, KindPromoteWitness, KindReadmitWitness, KindPauseFailover, KindRevoke,
-		KindRebalance, KindFinishRebalance, KindFinishDrain:
+		KindRebalance, KindFinishRebalance, KindFinishDrain, KindAdoptLogs, KindAbandonEpochs:
 		return true
 	default:
 		return c.Kind == KindSetPolicy && c.Key == failureTimeoutKey

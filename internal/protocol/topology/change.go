@@ -110,6 +110,10 @@ const (
 	// KindAdopt continues from Evidence.Configuration, a later epoch that the
 	// witnesses committed and then lost with their disks.
 	KindAdopt Kind = "adopt"
+	// KindAdoptLogs, a change of ids.DefaultLog, lets the witnesses continue every other log from the newest record on a data node.
+	KindAdoptLogs Kind = "adopt_logs"
+	// KindAbandonEpochs, likewise, lets them give up the lost epochs that no reachable data node has.
+	KindAbandonEpochs Kind = "abandon_epochs"
 	// KindFinishDrain lets the retiring member Name of ids.DefaultLog leave, because no other log names its node.
 	KindFinishDrain Kind = "finish_drain"
 	// KindFinishRebalance clears Cluster.IsRebalancing.
@@ -137,6 +141,11 @@ func (k Kind) GetOrigin() Origin { return findRule(k).origin }
 
 // IsOverride reports whether the kind is an operator's forced appointment.
 func (k Kind) IsOverride() bool { return k == KindTrustDisks || k == KindAllowDataLoss }
+
+// IsRecovery reports whether the kind is one that the witnesses make of an override, after they have lost epochs.
+func (k Kind) IsRecovery() bool {
+	return k == KindAdopt || k == KindAdoptLogs || k == KindAbandonEpochs
+}
 
 // Change is a request to move Log to its next epoch. Kind selects the fields that apply.
 type Change struct {
@@ -219,6 +228,8 @@ type Evidence struct {
 	Configuration *View `json:"configuration,omitempty"`
 	// SkipsEpochs is true if Configuration was advanced past epochs that the adoption abandons.
 	SkipsEpochs bool `json:"skips_epochs,omitempty"`
+	// OtherLogs describes the logs that wait for a change whose Kind.IsRecovery is true.
+	OtherLogs string `json:"other_logs,omitempty"`
 }
 
 // Vote is one witness's finding that the primary of Epoch is unreachable.

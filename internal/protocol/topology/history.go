@@ -26,8 +26,11 @@ func NewHistoryEntry(previous, current *View, change Change) HistoryEntry {
 			parts = append(parts, "removed "+tombstone.Member.Name)
 		}
 	}
-	if change.Kind == KindAdopt {
-		change.Evidence = nil // It is a whole configuration.
+	if change.Kind.IsRecovery() {
+		if change.Evidence != nil && change.Evidence.OtherLogs != "" {
+			parts = append(parts, "this concerns "+change.Evidence.OtherLogs)
+		}
+		change.Evidence = nil // It may be a whole configuration.
 	}
 	return HistoryEntry{Epoch: current.Epoch, Term: current.Term, Change: change, Summary: strings.Join(parts, "; ")}
 }
@@ -69,6 +72,10 @@ func summarizeChange(previous, current *View, change Change) string {
 		return fmt.Sprintf("witness %s caught up and votes", previous.FindWitness(change.Witness.ID).Name)
 	case KindReadmitWitness:
 		return fmt.Sprintf("witness %s lost its disk and is a learner", previous.FindWitness(change.Witness.ID).Name)
+	case KindAdoptLogs:
+		return "let each log continue from the newest record on a data node"
+	case KindAbandonEpochs:
+		return "gave up the lost epochs that no reachable data node has"
 	case KindAdopt:
 		return fmt.Sprintf("continued from epoch %d; the witnesses had lost everything after epoch %d", current.Epoch-1, previous.Epoch)
 	case KindReplaceArchive:

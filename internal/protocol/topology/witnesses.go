@@ -122,34 +122,46 @@ func (c *Configuration) SkipEpochs(count ids.Epoch) {
 	c.NextID += uint64(count)
 }
 
-// adoptConfiguration keeps the current witnesses, since they are the Raft group that commits the change. Their
-// leader then promotes those that the adopted epoch had added, and removes those that it lacks, one at a time.
+// OtherNode stands, in Change.Unreported, for the nodes that are no members of the log.
+const OtherNode ids.MemberID = 1<<53 - 1
+
+func keepRecord(*Configuration, Change) error { return nil }
+
+// adoptConfiguration takes an edited record of the current epoch too, such as a renamed one, unless it is that of ids.DefaultLog.
 func adoptConfiguration(c *View, change Change) error {
 	if change.Evidence == nil || change.Evidence.Configuration == nil {
 		return Refuse("no data node returned a configuration newer than epoch %d", c.Epoch)
 	}
 	adopted := change.Evidence.Configuration.clone()
-	isOld := adopted.Epoch < c.Epoch || adopted.Epoch == c.Epoch && !c.IsAdoption
+	isOld := adopted.Epoch < c.Epoch || adopted.Epoch == c.Epoch && !c.IsAdoption && c.Log == ids.DefaultLog
 	if adopted.ClusterID != c.ClusterID || adopted.Log != c.Log || isOld {
 		return Refuse("epoch %d of cluster %s does not follow epoch %d of cluster %s", adopted.Epoch, adopted.ClusterID, c.Epoch, c.ClusterID)
 	}
 	if err := adopted.Validate(); err != nil {
 		return err
 	}
-	for _, witness := range c.Witnesses {
-		if !adopted.hasWitnessEndpoint(witness) && !slices.Contains(adopted.RemovedWitnesses, witness.Name) {
-			adopted.RemovedWitnesses = append(adopted.RemovedWitnesses, witness.Name)
-		}
+	if c.Log == ids.DefaultLog {
+		adopted.keepWitnessesOf(c)
 	}
-	adopted.PendingWitnesses = slices.DeleteFunc(slices.Concat(adopted.Witnesses, adopted.PendingWitnesses), c.hasWitnessEndpoint)
-	adopted.Witnesses, adopted.NextID = c.Witnesses, max(c.NextID, adopted.NextID)
-	adopted.insertPendingWitnesses()
 	if continued := adopted.Term; change.Evidence.SkipsEpochs && continued != 0 { // Terms of the skipped epochs must not outrank it.
 		adopted.startTerm(adopted.CommitSet)
 		adopted.forceTerm(continued)
 	}
 	*c = *adopted
 	return nil
+}
+
+// keepWitnessesOf gives c, an adopted epoch, the current witnesses, since they are the Raft group that commits the change.
+// Their leader then promotes those that c had added, and removes those that it lacks, one at a time.
+func (c *View) keepWitnessesOf(current *View) {
+	for _, witness := range current.Witnesses {
+		if !c.hasWitnessEndpoint(witness) && !slices.Contains(c.RemovedWitnesses, witness.Name) {
+			c.RemovedWitnesses = append(c.RemovedWitnesses, witness.Name)
+		}
+	}
+	c.PendingWitnesses = slices.DeleteFunc(slices.Concat(c.Witnesses, c.PendingWitnesses), current.hasWitnessEndpoint)
+	c.Witnesses, c.NextID = current.Witnesses, max(current.NextID, c.NextID)
+	c.insertPendingWitnesses()
 }
 
 func (c *Cluster) hasWitnessEndpoint(witness Witness) bool {

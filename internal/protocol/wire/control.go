@@ -59,6 +59,9 @@ type Control struct {
 	// Acknowledge answers Announce.Removals, to its sender, with those of which the host durably has no replica left.
 	// A witness repeats a removal until then, so the host need not remember one.
 	Acknowledge []Removal `json:"acknowledge,omitempty"`
+	// Survey comes from a witness, and SurveyPage is a host's answer.
+	Survey     *Survey     `json:"survey,omitempty"`
+	SurveyPage *SurveyPage `json:"survey_page,omitempty"`
 	// Witness is a message between witnesses, defined by package witness.
 	Witness json.RawMessage `json:"witness,omitempty"`
 }
