@@ -186,7 +186,7 @@ func (w *Worker) getArchive(configuration *topology.Configuration) *archive.Arch
 // GetLog returns the primary's branch of getArchive, or nil.
 func (w *Worker) GetLog(configuration *topology.Configuration) *archive.Log {
 	if handle := w.getArchive(configuration); handle != nil && len(w.terms) > 0 {
-		return handle.GetLog(ids.DefaultLog, w.terms)
+		return handle.GetLog(configuration.Log, w.terms)
 	}
 	return nil
 }
@@ -211,7 +211,7 @@ func (w *Worker) GetView(configuration *topology.Configuration, nodeName string,
 	}
 	view := View{Extent: w.order.Extent, TrimOffset: configuration.ForcedTrimOffset, Release: configuration.Archive.GetRelease()}
 	if handle := w.getArchive(configuration); handle != nil && isMember && len(terms) > 0 {
-		view.Log = handle.GetLog(ids.DefaultLog, terms)
+		view.Log = handle.GetLog(configuration.Log, terms)
 	} else {
 		view.Refusal = wire.NewError(wire.CodeUnavailable, "%s has not reached the archive: %s", nodeName, cmp.Or(w.report.Access.Message, "it is trying"))
 	}
@@ -271,7 +271,7 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 	configuration := local.Configuration
 	task := &archive.Task{
-		Log: ids.DefaultLog, Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
+		Log: configuration.Log, Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
 		Saved: local.Saved, Absent: local.Absent, Unowed: configuration.Baseline.Absent, StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
 		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(), NodeTrimOffset: configuration.TrimOffset,
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),

@@ -60,7 +60,7 @@ func chooseSnapshot(ctx context.Context, store Store) (*Snapshot, error) {
 	}
 	var candidates []*Snapshot
 	for _, cluster := range clusters {
-		s, err := readClusterSnapshot(ctx, store, cluster)
+		s, err := ReadLogSnapshot(ctx, store, cluster, ids.DefaultLog)
 		if err != nil && !errors.Is(err, errNoSegment) {
 			return nil, err
 		} else if err == nil || s.archive.ID != "" {

@@ -44,12 +44,12 @@ func ReadSnapshot(ctx context.Context, store Store, cluster ids.ClusterID) (*Sna
 	if cluster == "" {
 		return chooseSnapshot(ctx, store)
 	}
-	s, err := readClusterSnapshot(ctx, store, cluster)
+	s, err := ReadLogSnapshot(ctx, store, cluster, ids.DefaultLog)
 	if err != nil {
 		return nil, err
 	}
 	for _, ancestor := range s.archive.Ancestors {
-		if other, err := readClusterSnapshot(ctx, store, ancestor.Cluster); err == nil { // It may be gone, and is not needed.
+		if other, err := ReadLogSnapshot(ctx, store, ancestor.Cluster, ids.DefaultLog); err == nil { // It may be gone, and is not needed.
 			s.Others = append(s.Others, other)
 		}
 	}
@@ -58,8 +58,9 @@ func ReadSnapshot(ctx context.Context, store Store, cluster ids.ClusterID) (*Sna
 
 var errNoSegment = errors.New("has archived no segment")
 
-// readClusterSnapshot needs only the segments. With errNoSegment, the result has the cluster's identity, if there is one.
-func readClusterSnapshot(ctx context.Context, store Store, cluster ids.ClusterID) (*Snapshot, error) {
+// ReadLogSnapshot finds the ends of one log of cluster, and needs only its segments.
+// With errNoSegment, the result has the cluster's identity, if there is one.
+func ReadLogSnapshot(ctx context.Context, store Store, cluster ids.ClusterID, log ids.LogID) (*Snapshot, error) {
 	a, err := Open(ctx, store, cluster)
 	if isUnreadable(err) {
 		a = &Archive{Identity: Identity{Cluster: cluster}, store: store}
@@ -67,7 +68,7 @@ func readClusterSnapshot(ctx context.Context, store Store, cluster ids.ClusterID
 		return nil, err
 	}
 	s := new(Snapshot)
-	last, err := s.openBranch(ctx, a)
+	last, err := s.openBranch(ctx, a, log)
 	if err != nil {
 		return nil, err
 	}
@@ -82,12 +83,12 @@ func readClusterSnapshot(ctx context.Context, store Store, cluster ids.ClusterID
 }
 
 // openBranch selects the newest branch, and returns its last segment or nil.
-func (s *Snapshot) openBranch(ctx context.Context, a *Archive) (last *Segment, err error) {
-	s.Branch, err = a.GetLog(ids.DefaultLog, nil).readNewestBranch(ctx)
+func (s *Snapshot) openBranch(ctx context.Context, a *Archive, log ids.LogID) (last *Segment, err error) {
+	s.Branch, err = a.GetLog(log, nil).readNewestBranch(ctx)
 	if err != nil && !isUnreadable(err) {
 		return nil, err
 	}
-	if s.Log = a.GetLog(ids.DefaultLog, s.Branch.Terms); a.ID == "" {
+	if s.Log = a.GetLog(log, s.Branch.Terms); a.ID == "" {
 		a.Ancestors = s.Branch.Ancestors
 	}
 	var after ids.Offset
