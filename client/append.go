@@ -60,9 +60,9 @@ func (c *Client) AppendWithCursor(ctx context.Context, records ...[]byte) (Curso
 
 // AppendAfter is like AppendWithCursor, but stores the records only if the log ends with the record of last. The zero
 // Cursor requires an empty log. The error matches [ErrConflict] if the log ends at another offset, and [ErrDiverged]
-// if it ends there with another record.
+// if it ends there with another record. A cursor of another log gives [ErrWrongLog].
 func (c *Client) AppendAfter(ctx context.Context, last Cursor, records ...[]byte) (Cursor, error) {
-	if err := last.Validate(); err != nil {
+	if err := c.checkCursor(ctx, last); err != nil {
 		return Cursor{}, producer.Refuse(err)
 	}
 	outcome := c.appendAndWait(ctx, wire.RequireLast(last), records)
@@ -81,6 +81,9 @@ func (c *Client) AppendAt(ctx context.Context, expectedOffset Offset, records ..
 
 // appendAndWait wakes its caller once, even if the append waits for buffer space.
 func (c *Client) appendAndWait(ctx context.Context, condition wire.Condition, records [][]byte) producer.Outcome {
+	if err := c.bindLog(ctx); err != nil {
+		return producer.Outcome{Err: producer.Refuse(err)}
+	}
 	w, _ := waiterPool.Get().(*waiter)
 	c.mutex.Lock()
 	mustWait, err := c.submitAppend(ctx, &w.stream, condition, records, w.complete)
@@ -128,7 +131,7 @@ func (c *Client) checkOpen(ctx context.Context) error {
 	case ctx.Err() != nil:
 		return producer.Refuse(getContextError(ctx))
 	case c.session.GetCloseCause() != nil:
-		return producer.Refuse(ErrClosed)
+		return producer.Refuse(c.session.GetCloseCause())
 	}
 	return nil
 }

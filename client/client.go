@@ -13,13 +13,16 @@
 //
 // [Client.Append] blocks until the outcome is known. A [Pipeline] keeps many
 // appends in flight, in order. A [Reader] streams saved records from any node.
+//
+// A Client uses the log `default`, unless [Options.Log] names another. [Client.Log]
+// returns a handle for any log, and all handles share the Client's connections.
 package client
 
 import (
 	"container/list"
 	"context"
+	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -35,30 +38,29 @@ type Offset = ids.Offset
 // including, SavedOffset.
 type Bounds = wire.Bounds
 
-// Client is one producer with one connection to the primary, and an idle one to
+// Client is one producer of one log, with one connection to the primary, and an idle one to
 // its successor. It is safe for concurrent use, and concurrent appends share
 // requests. An idle Client runs no timer and sends nothing, but reconnects if it
 // and its clones have lost every connection, to keep following the members.
 type Client struct {
 	cluster *cluster
-	// element is that of cluster.clients, or nil before the first use.
-	element *list.Element
-	// lifetime ends when the Client is closed.
-	lifetime    context.Context //nolint:containedctx // It bounds read streams, which outlive any one call.
-	endLifetime context.CancelFunc
-	idleStreams streamPool
+	log     *boundLog
+	hooks   Hooks
+	// lifetime ends, with the cause, when the Client is closed or its log is deleted.
+	lifetime    context.Context //nolint:containedctx // It bounds reads, which outlive any one call.
+	endLifetime context.CancelCauseFunc
 
-	// mutex guards every field below, and the connections. It is never held during
-	// blocking I/O, a callback or a hook. Release it with unlock, which starts the
-	// work that the critical section made due.
-	mutex sync.Mutex
-	// session makes every decision about appends and their connections.
+	// The group's mutex guards every field below.
+	*group
+	// session makes every decision about appends and their links.
 	session *session.Session
 	timer   *time.Timer
-
-	isDelivering     bool
-	spareCompletions []producer.Completion
-	hookCalls        []func()
+	// element is that of cluster.clients, or nil before the first use.
+	element *list.Element
+	// isCompleted is true while the Client is in group.completed.
+	isCompleted bool
+	// isReleased is true once the session's end has been acted on.
+	isReleased bool
 }
 
 // New returns a Client. It loads the certificates, and connects on first use.
@@ -67,40 +69,62 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newClient(shared), nil
+	return newClient(shared, newGroup(), shared.openLog(shared.options.Log), options.Hooks), nil
 }
 
-// Clone returns another Client, with its own producer identity, buffer and
-// connection. It shares the options, certificates and knowledge of the primary,
-// so it is much cheaper than New. Each Client is closed separately.
-func (c *Client) Clone() *Client { return newClient(c.cluster) }
+// Clone returns another Client of the same log, with its own producer identity, buffer and
+// connections. It shares the options, certificates and knowledge of the primary,
+// so it is much cheaper than New. Each clone is closed separately.
+func (c *Client) Clone() *Client { return newClient(c.cluster, newGroup(), c.log, c.hooks) }
 
-func newClient(shared *cluster) *Client {
-	c := &Client{cluster: shared}
+// newClient returns the owner of an empty group, or a handle.
+func newClient(shared *cluster, members *group, log *boundLog, hooks Hooks) *Client {
+	c := &Client{cluster: shared, log: log, hooks: hooks, group: members}
 	shared.descriptors.add(session.OwnLinkCount)
-	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.lifetime, c.endLifetime = context.WithCancelCause(log.lifetime)
 	appends := producer.New(ids.NewProducerID(), shared.options.BufferBytes)
-	c.session = session.New(shared.Cluster, appends, driver{c}, rand.Float64()) //nolint:gosec // Jitter needs no secrecy.
+	c.session = session.New(log.Cluster, appends, driver{c}, rand.Float64()) //nolint:gosec // Jitter needs no secrecy.
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.members[c] = struct{}{}; c.owner == nil {
+		c.owner = c
+	}
+	if c.groupLifetime.Err() != nil {
+		c.session.Close(ErrClosed)
+	}
 	return c
 }
 
-// Close fails the appends that have no outcome yet with [ErrClosed], and closes
-// the Client's connections. It does not wait: close each Pipeline first.
+// Close fails the appends that have no outcome yet with [ErrClosed], and closes the Client's connections.
+// It does not wait: close each Pipeline first. A Client that New or Clone returned closes its handles too.
 func (c *Client) Close() {
-	defer c.cluster.removeClient(c)
+	defer c.cluster.restoreContact()
 	c.mutex.Lock()
 	defer c.unlock()
-	if !c.isClosed() {
-		c.cluster.descriptors.add(-session.OwnLinkCount)
+	if c == c.owner {
+		defer c.endGroupLifetime()
+		for member := range c.members {
+			member.session.Close(ErrClosed)
+			member.collectWork()
+		}
 	}
 	c.session.Close(ErrClosed)
-	c.endLifetime()
-	if c.timer != nil {
-		c.timer.Stop()
-	}
 }
 
-func (c *Client) isClosed() bool { return c.lifetime.Err() != nil }
+// release frees what the Client holds, once its session has ended with cause.
+func (c *Client) release(cause error) {
+	c.isReleased = true
+	delete(c.members, c)
+	c.cluster.removeClient(c)
+	c.cluster.descriptors.add(-session.OwnLinkCount)
+	if c.endLifetime(cause); c.timer != nil {
+		c.timer.Stop()
+	}
+	if errors.Is(cause, ErrLogDeleted) {
+		c.log.endLifetime(cause)
+		go c.cluster.restoreContact()
+	}
+}
 
 // Connect blocks until the Client is connected to the primary or ctx ends. It
 // is optional: it moves the handshakes ahead of the first append.
@@ -123,6 +147,9 @@ func (c *Client) GetBounds(ctx context.Context) (Bounds, error) {
 
 // runQuery blocks until a query of that kind completes or ctx ends.
 func (c *Client) runQuery(ctx context.Context, kind session.QueryKind) (bounds Bounds, err error) {
+	if err := c.bindLog(ctx); err != nil {
+		return Bounds{}, err
+	}
 	done := make(chan struct{})
 	query := &session.Query{Kind: kind, Done: func(result Bounds, failure error) {
 		bounds, err = result, failure

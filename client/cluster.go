@@ -14,12 +14,15 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/session"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// cluster is what a Client shares with its clones.
+// cluster is what a Client shares with its clones and handles.
 type cluster struct {
+	// Cluster is that of defaultLog, whose members are all of the nodes.
 	*session.Cluster
+	defaultLog  *boundLog
 	options     Options
 	dialer      *transport.Dialer
 	revocations *revocationLoader
@@ -28,6 +31,11 @@ type cluster struct {
 	suspects    suspectTable
 	// parsedLocations maps a node's name to its latest *parsedLocation.
 	parsedLocations sync.Map
+	// fetchClients maps an Endpoint to the *http.Client of fetchLog.
+	fetchClients sync.Map
+	// lookupSlots has an element for each running lookup, and silentServers the servers that those do not wait for.
+	lookupSlots   chan struct{}
+	silentServers suspectTable
 
 	// clients holds each open *Client that has been used, oldest first.
 	clientsMutex sync.Mutex
@@ -36,7 +44,7 @@ type cluster struct {
 
 // addClient requires the mutex of used.
 func (c *cluster) addClient(used *Client) {
-	if used.element != nil || used.isClosed() {
+	if used.element != nil || used.isReleased {
 		return
 	}
 	c.clientsMutex.Lock()
@@ -44,13 +52,18 @@ func (c *cluster) addClient(used *Client) {
 	used.element = c.clients.PushBack(used)
 }
 
-// removeClient makes the oldest open Client connect if no other is connected, so that its readers keep following the members.
+// removeClient requires the mutex of closed.
 func (c *cluster) removeClient(closed *Client) {
-	if closed.element == nil {
-		return
+	if closed.element != nil {
+		c.clientsMutex.Lock()
+		defer c.clientsMutex.Unlock()
+		c.clients.Remove(closed.element)
 	}
+}
+
+// restoreContact makes the oldest open Client connect if no other is connected, so that its readers keep following the members.
+func (c *cluster) restoreContact() {
 	c.clientsMutex.Lock()
-	c.clients.Remove(closed.element)
 	front := c.clients.Front()
 	c.clientsMutex.Unlock()
 	if front != nil && c.HasLostContact() {
@@ -73,6 +86,10 @@ func newCluster(options Options) (*cluster, error) {
 	if options.BufferBytes < 0 {
 		return nil, fmt.Errorf("Options.BufferBytes is %d, expected at least 0", options.BufferBytes)
 	}
+	options.Log = cmp.Or(options.Log, DefaultLog)
+	if err := topology.ValidateLogName(options.Log); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidLogName, err)
+	}
 	credentials, err := pki.Load(options.TLS)
 	if err != nil {
 		return nil, err
@@ -83,6 +100,7 @@ func newCluster(options Options) (*cluster, error) {
 	revocations := newRevocationLoader(&options, members, credentials)
 	return &cluster{
 		Cluster: members, options: options, readers: readerGroup{busyPolls: options.BusyPoll}, revocations: revocations,
+		defaultLog: newBoundLog(members), lookupSlots: make(chan struct{}, maxConcurrentLookups),
 		dialer: &transport.Dialer{
 			Credentials: credentials, Cluster: options.Cluster, LogKind: options.LogKind, CheckServer: revocations.checkServer,
 		},

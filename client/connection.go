@@ -2,9 +2,13 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -19,31 +23,48 @@ const (
 	replyBufferBytes = 2048
 )
 
-// connection is the socket of a session.Link. The cluster's readers read it, and
+// connection is a group's socket to one node, for the links of all its logs. The cluster's readers read it, and
 // send.go writes it.
 type connection struct {
-	client *Client
-	link   *session.Link
-	// close ends the dial, or closes the socket.
-	close  context.CancelFunc
+	group    *group
+	cluster  *cluster
+	endpoint Endpoint
+	// close ends the dial, or closes the socket. closeCause, if set, is why.
+	close       context.CancelFunc
+	closeCause  error
+	isConnected bool
+
+	links map[wire.LinkSelect]*link
+	// linkCount includes the links that have closed.
+	linkCount wire.LinkSerial
+
 	input  *bufio.Reader
 	frames *wire.Reader
+	// inputID is the link that the node has selected, and inputLink is nil unless that is open.
+	inputID   wire.LinkSelect
+	inputLink *link
+	// hasSelection is true once the node has selected a link.
+	hasSelection bool
+	// inputTime is when a frame last arrived while the connection had several links.
+	inputTime time.Time
 	sender
 }
 
-func getConnection(link *session.Link) *connection {
-	opened, _ := link.Connection.(*connection)
-	return opened
+// retire makes the group's next link to the node dial again.
+func (n *connection) retire() {
+	if n.group.connections[n.endpoint] == n {
+		delete(n.group.connections, n.endpoint)
+	}
 }
 
 // run dials, and then handles the node's frames until the connection fails.
 func (n *connection) run(ctx context.Context) {
-	c := n.client
-	if !c.cluster.descriptors.acquire(ctx, c.cluster.ExtraLinkLimit) {
+	shared := n.cluster
+	if !shared.descriptors.acquire(ctx, shared.ExtraLinkLimit) {
 		return
 	}
-	releaseDescriptor := func() { c.cluster.descriptors.add(1) }
-	conn, err := c.cluster.dialNode(ctx, n.link.Endpoint, wire.ServiceClient)
+	releaseDescriptor := func() { shared.descriptors.add(1) }
+	conn, err := shared.dialNode(ctx, n.endpoint, wire.ServiceClient)
 	if err != nil {
 		releaseDescriptor()
 		n.reportFailure(err)
@@ -51,7 +72,7 @@ func (n *connection) run(ctx context.Context) {
 	}
 	n.input = bufio.NewReaderSize(conn, replyBufferBytes)
 	n.frames = wire.NewReader(n.input)
-	startReading := c.cluster.readers.add(conn, releaseDescriptor, func() (isOpen bool) {
+	startReading := shared.readers.add(conn, releaseDescriptor, func() (isOpen bool) {
 		err := n.readFrames(conn)
 		if isOpen = errors.Is(err, transport.ErrWouldBlock); !isOpen {
 			n.reportFailure(err)
@@ -59,42 +80,52 @@ func (n *connection) run(ctx context.Context) {
 		return isOpen
 	})
 	context.AfterFunc(ctx, func() { conn.Close() })
-	c.mutex.Lock()
-	n.idleSocket = conn
-	c.session.HandleConnected(n.link)
-	c.mutex.Unlock()
+	n.group.mutex.Lock()
+	n.idleSocket, n.isConnected = conn, true
+	for _, l := range n.links {
+		l.client.session.HandleConnected(l.Link)
+	}
+	n.group.mutex.Unlock()
 	startReading()
 }
 
 func (n *connection) reportFailure(err error) {
-	c := n.client
-	c.mutex.Lock()
-	defer c.unlock()
+	n.group.mutex.Lock()
+	defer n.group.unlockGroup()
+	n.retire()
+	n.isConnected, err = false, cmp.Or(n.closeCause, err)
 	if _, isInvalid := errors.AsType[*pki.InvalidServerError](err); isInvalid {
 		err = session.NodeCertificateError{Cause: err}
 	}
-	c.session.HandleLinkError(n.link, describeEOF(err), isRejection(err))
+	cause, isRejected := describeEOF(err), isRejection(err)
+	for _, l := range slices.Collect(maps.Values(n.links)) {
+		l.client.session.HandleLinkError(l.Link, cause, isRejected)
+		l.client.collectWork()
+	}
 }
 
 // readFrames runs the callbacks of each result itself, which saves a thread wake-up.
 func (n *connection) readFrames(conn *transport.Conn) (err error) {
-	for c := n.client; err == nil; {
+	for g := n.group; err == nil; {
 		frameType, body, readErr := n.frames.ReadFrame(maxReplyBytes)
 		if errors.Is(readErr, transport.ErrWouldBlock) {
 			return readErr
-		} else if err := c.cluster.revocations.checkConnection(conn); err != nil {
+		} else if err := n.cluster.revocations.checkConnection(conn); err != nil {
 			return err
 		}
-		c.mutex.Lock()
+		g.mutex.Lock()
+		if len(n.links) > 1 {
+			n.inputTime = time.Now()
+		}
 		err = n.handleFrame(frameType, body, readErr)
 		// Sending only after the last buffered result makes larger requests.
 		for err == nil && hasWholeFrame(n.input) {
 			err = n.handleFrame(n.frames.ReadFrame(maxReplyBytes))
 		}
-		if c.claimDelivery() {
-			c.deliverCallbacks()
+		if g.claimDelivery() {
+			g.deliverCallbacks()
 		}
-		c.sendAndUnlock()
+		g.sendAndUnlock()
 	}
 	return err
 }
@@ -106,24 +137,55 @@ func hasWholeFrame(buffered *bufio.Reader) bool {
 
 // handleFrame takes the results of ReadFrame. An error ends the connection.
 func (n *connection) handleFrame(frameType wire.Type, body []byte, readErr error) error {
-	s := n.client.session
 	if readErr != nil {
-		if _, isAnswer := errors.AsType[*wire.Error](readErr); isAnswer && frameType == wire.TypeError {
-			return s.HandleBounds(n.link, Bounds{}, readErr)
+		if _, isAnswer := errors.AsType[*wire.Error](readErr); !isAnswer || frameType != wire.TypeError {
+			return readErr
 		}
-		return readErr
 	}
+	l := n.inputLink
+	switch {
+	case frameType == wire.TypeLinkSelect:
+		selected, err := wire.ParseLinkSelect(body)
+		if err == nil {
+			n.inputID, n.inputLink, n.hasSelection = *selected, n.links[*selected], true
+		}
+		return err
+	case frameType == wire.TypeKeepalive: // The requests of the other links wait behind the upload.
+		for _, other := range n.links {
+			other.client.session.HandleKeepalive(other.Link, other == l)
+		}
+		return nil
+	case l != nil:
+		defer l.client.collectWork()
+		return l.handleFrame(frameType, body, readErr)
+	case frameType == wire.TypeLocation && n.inputID == wire.LinkSelect{}:
+		location, err := n.cluster.parseLocation(n.endpoint.Name, body)
+		if err == nil {
+			n.cluster.LearnLocation(time.Now(), location)
+		}
+		return err
+	case !n.hasSelection: // The node may have refused the Hello.
+		return readErr
+	default:
+		return nil
+	}
+}
+
+func (l *link) handleFrame(frameType wire.Type, body []byte, refusal error) error {
+	s := l.client.session
 	switch frameType { //nolint:exhaustive // A client connection carries no other type.
+	case wire.TypeError:
+		return s.HandleBounds(l.Link, Bounds{}, refusal)
 	case wire.TypeAppendResult:
 		result, err := wire.ParseAppendResult(body)
 		if err == nil {
-			s.HandleResult(n.link, result)
+			l.handleResult(result)
 		}
 		return err
 	case wire.TypeLocation:
-		location, err := n.client.cluster.parseLocation(n.link.Endpoint.Name, body)
+		location, err := l.client.cluster.parseLocation(l.Endpoint.Name, body)
 		if err == nil {
-			s.HandleLocation(n.link, location)
+			s.HandleLocation(l.Link, location)
 		}
 		return err
 	case wire.TypeBounds:
@@ -131,10 +193,7 @@ func (n *connection) handleFrame(frameType wire.Type, body []byte, readErr error
 		if err != nil {
 			return err
 		}
-		return s.HandleBounds(n.link, *bounds, nil)
-	case wire.TypeKeepalive:
-		s.HandleKeepalive(n.link)
-		return nil
+		return s.HandleBounds(l.Link, *bounds, nil)
 	default:
 		return fmt.Errorf("frame type %d is not valid on a client connection", frameType)
 	}

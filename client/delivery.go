@@ -1,39 +1,31 @@
 package client
 
-// unlock releases the mutex and sends what the producer has ready. Callbacks
-// that are due run on another goroutine, since the caller may hold a lock that
-// they need.
-func (c *Client) unlock() {
-	if c.claimDelivery() {
-		go func() {
-			c.mutex.Lock()
-			c.deliverCallbacks()
-			c.sendAndUnlock()
-		}()
-	}
-	c.sendAndUnlock()
-}
-
 // claimDelivery reports whether the caller must run deliverCallbacks. Only one goroutine
 // delivers at a time, and it takes over what others make due.
-func (c *Client) claimDelivery() bool {
-	if c.isDelivering || !c.hasDeliveries() {
+func (g *group) claimDelivery() bool {
+	if g.isDelivering || !g.hasDeliveries() {
 		return false
 	}
-	c.isDelivering = true
+	g.isDelivering = true
 	return true
 }
 
-func (c *Client) hasDeliveries() bool {
-	return c.session.Producer.HasCompletions() || len(c.hookCalls) > 0
-}
+func (g *group) hasDeliveries() bool { return len(g.completed) > 0 || len(g.hookCalls) > 0 }
 
 // deliverCallbacks runs callbacks and hooks in order, and releases the mutex meanwhile.
-func (c *Client) deliverCallbacks() {
-	for c.hasDeliveries() {
-		completions, hookCalls := c.session.Producer.TakeCompletions(c.spareCompletions), c.hookCalls
-		c.hookCalls = nil
-		c.mutex.Unlock()
+func (g *group) deliverCallbacks() {
+	for g.hasDeliveries() {
+		completions, hookCalls := g.spareCompletions, g.hookCalls
+		for _, c := range g.completed {
+			if c.isCompleted = false; len(completions) == 0 {
+				completions = c.session.Producer.TakeCompletions(completions)
+			} else {
+				completions = append(completions, c.session.Producer.TakeCompletions(nil)...)
+			}
+		}
+		clear(g.completed)
+		g.completed, g.hookCalls, g.spareCompletions = g.completed[:0], nil, nil
+		g.mutex.Unlock()
 		for _, hookCall := range hookCalls {
 			hookCall()
 		}
@@ -41,8 +33,8 @@ func (c *Client) deliverCallbacks() {
 			completion.Done.Complete(completion.Outcome)
 		}
 		clear(completions)
-		c.mutex.Lock()
-		c.spareCompletions = completions
+		g.mutex.Lock()
+		g.spareCompletions = completions[:0]
 	}
-	c.isDelivering = false
+	g.isDelivering = false
 }

@@ -1,14 +1,13 @@
 package client
 
 import (
-	"context"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// driver implements session.Driver. Its methods run under the Client's mutex.
+// driver implements session.Driver. Its methods run under the group's mutex.
 type driver struct{ *Client }
 
 func (driver) ReadClock() time.Time { return time.Now() }
@@ -26,50 +25,44 @@ func (d driver) SetTimer(deadline time.Time) {
 }
 
 func (d driver) OpenLink(link *session.Link) {
-	ctx, cancel := context.WithCancel(context.Background())
-	opened := &connection{client: d.Client, link: link, close: cancel}
-	link.Connection = opened
 	d.cluster.addClient(d.Client)
-	go opened.run(ctx)
+	d.openLink(link)
 }
 
 func (d driver) SendMessage(link *session.Link, message wire.Message) {
 	if locate, isLocate := message.(*wire.Locate); isLocate && locate.MinTerm > 0 {
 		d.cluster.readers.expectBurst(2 * wire.MaxLocateWait) // A new term reaches all clones at once.
 	}
-	getConnection(link).queueMessage(message)
+	l := getLink(link)
+	l.connection.queueMessages(l, message)
 }
 
 func (driver) CloseLink(link *session.Link, lastMessage wire.Message) {
-	if lastMessage == nil {
-		getConnection(link).close()
-	} else {
-		getConnection(link).closeAfter(lastMessage)
-	}
+	getLink(link).close(lastMessage)
 }
 
 func (d driver) FetchConfiguration(witness Endpoint) { go d.fetchConfiguration(d.lifetime, witness) }
 
 func (d driver) ReportConnect(node string) {
-	if hook := d.cluster.options.Hooks.OnConnect; hook != nil {
+	if hook := d.hooks.OnConnect; hook != nil {
 		d.hookCalls = append(d.hookCalls, func() { hook(node) })
 	}
 }
 
 func (d driver) ReportLinkError(node string, err error) {
-	if hook := d.cluster.options.Hooks.OnConnectionError; hook != nil {
+	if hook := d.hooks.OnConnectionError; hook != nil {
 		d.hookCalls = append(d.hookCalls, func() { hook(node, err) })
 	}
 }
 
 func (d driver) ReportRetry(cause error, delay time.Duration) {
-	if hook := d.cluster.options.Hooks.OnRetry; hook != nil {
+	if hook := d.hooks.OnRetry; hook != nil {
 		d.hookCalls = append(d.hookCalls, func() { hook(cause, delay) })
 	}
 }
 
 func (d driver) ReportUploadProgress() {
-	if hook := d.cluster.options.Hooks.OnUploadProgress; hook != nil {
+	if hook := d.hooks.OnUploadProgress; hook != nil {
 		d.hookCalls = append(d.hookCalls, hook)
 	}
 }

@@ -28,6 +28,14 @@ var (
 var (
 	// ErrClosed means that the Client, Pipeline or Reader was closed.
 	ErrClosed = errors.New("closed by the caller")
+	// ErrInvalidLogName means that no log can have the name.
+	ErrInvalidLogName = errors.New("invalid log name")
+	// ErrUnknownLog means that the witnesses have confirmed that no log has the name.
+	ErrUnknownLog error = wire.NewError(wire.CodeUnknownLog, "the cluster has no log of that name")
+	// ErrLogDeleted means that the log to which the Client is bound was deleted. Every later call fails with it too.
+	ErrLogDeleted error = wire.NewError(wire.CodeLogDeleted, "the log was deleted")
+	// ErrWrongLog means that a Cursor belongs to another log, which may be a deleted one of the same name.
+	ErrWrongLog error = wire.NewError(wire.CodeWrongLog, "the cursor belongs to another log")
 	// ErrConflict means that the log did not end at the expected offset. The
 	// error is a [*ConflictError].
 	ErrConflict error = wire.NewError(wire.CodeConflict, "the log does not end at the expected offset")
@@ -46,7 +54,7 @@ var (
 	ErrOutOfRange error = wire.NewError(wire.CodeOutOfRange, "the offset is beyond the saved offset")
 	// ErrLagging means that no permitted node meets MaxLag or MinOffset.
 	ErrLagging error = wire.NewError(wire.CodeLagging, "the node lags too far")
-	// ErrRemoved means that the node is no longer a member of the cluster.
+	// ErrRemoved means that the node is no longer a member of the cluster, or has no replica of the log.
 	ErrRemoved error = wire.NewError(wire.CodeRemoved, "the node is not a member")
 	// ErrDiverged means that a failover with data loss replaced records that
 	// the Reader had already returned, or the one in ReadOptions.After. For a conditional
@@ -85,7 +93,7 @@ func getContextError(ctx context.Context) error {
 	cause := context.Cause(ctx)
 	_, isAnswer := errors.AsType[*wire.Error](cause)
 	matchesCause := func(target error) bool { return errors.Is(cause, target) }
-	if isAnswer || slices.ContainsFunc([]error{ErrRefused, ErrUnknown, ErrConflict, ErrClosed, io.EOF}, matchesCause) {
+	if isAnswer || slices.ContainsFunc([]error{ErrRefused, ErrUnknown, ErrConflict, ErrClosed, ErrInvalidLogName, io.EOF}, matchesCause) {
 		return fmt.Errorf("%w (%s)", ctx.Err(), cause.Error())
 	}
 	return cause

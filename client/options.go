@@ -34,6 +34,8 @@ type (
 type Options struct {
 	Cluster ClusterID
 	TLS     TLSFiles
+	// Log names the log of the Client that New returns, as in [Client.Log]. Empty means [DefaultLog].
+	Log string
 	// Nodes lists data nodes to ask first. One that is reachable is enough.
 	Nodes []Endpoint
 	// Witnesses are asked for the data nodes if none of Nodes answers, and by Trim.
@@ -57,7 +59,7 @@ type Options struct {
 }
 
 // Hooks observe a Client, for metrics and logs. Any of them may be nil. They
-// must not block, and clones call them concurrently.
+// must not block, and clones and handles call them concurrently.
 type Hooks struct {
 	// OnConnect reports the primary to which appends now go.
 	OnConnect func(node string)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/epochlog/epochlog/internal/protocol/producer"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -18,6 +19,8 @@ type Pipeline struct {
 	stream       producer.Stream
 	// next is the condition of the next append that has none of its own. The Client's mutex guards it.
 	next wire.Condition
+	// start is the argument of StartAfter, if the Client was not bound then.
+	start atomic.Pointer[Cursor]
 }
 
 // NewPipeline returns a Pipeline whose appends are retried until ctx ends, as
@@ -33,7 +36,7 @@ func (c *Client) NewPipeline(ctx context.Context) *Pipeline {
 //
 // If it returns nil, done is called exactly once with the outcome, as
 // [Client.Append] would return it. Calls of done are serial and in order of
-// submission. They delay the results of the Client and its clones, so done must
+// submission. They delay the results of the Client, its clones and its handles, so done must
 // not block or wait for any of those; it may append while the buffer has room.
 //
 // If it returns an error, which matches [ErrRefused], done is not called and
@@ -53,14 +56,33 @@ func (p *Pipeline) AppendAt(expectedOffset Offset, done func(Offset, error), rec
 }
 
 // StartAfter gives the next append the condition of [Client.AppendAfter], and requires each later one to directly follow
-// its predecessor. If last is invalid, those appends are refused.
+// its predecessor. If last is invalid or belongs to another log, those appends are refused.
 func (p *Pipeline) StartAfter(last Cursor) {
 	p.client.mutex.Lock()
 	defer p.client.unlock()
 	p.next = wire.RequireLast(last)
-	if err := last.Validate(); err != nil {
+	if !p.client.log.isBound() {
+		p.start.Store(&last)
+	} else if err := p.client.checkCursor(p.ctx, last); err != nil { // It does not block.
 		p.client.session.Producer.CloseStream(&p.stream, err)
 	}
+}
+
+// prepareAppend binds the Client, and ends the Pipeline if that fails or start belongs to another log.
+func (p *Pipeline) prepareAppend() error {
+	c := p.client
+	err := c.bindLog(p.ctx)
+	if start := p.start.Load(); err == nil && start != nil {
+		err = c.checkCursor(p.ctx, *start)
+	}
+	if err == nil {
+		return nil
+	}
+	err = producer.Refuse(err)
+	c.mutex.Lock()
+	defer c.unlock()
+	p.stream.Reject(err)
+	return err
 }
 
 // StartAt is like StartAfter, with the condition of [Client.AppendAt].
@@ -88,6 +110,9 @@ func (p *Pipeline) newCursorCallback(done func(Cursor, error)) producer.OutcomeC
 
 // AppendPayload serves `epochlog append --atomic`, whose records may be too many for a slice. Applications have no use for it.
 func (p *Pipeline) AppendPayload(done func(Cursor, error), payload record.Payload, recordCount int) error {
+	if err := p.prepareAppend(); err != nil {
+		return err
+	}
 	c := p.client
 	c.mutex.Lock()
 	defer c.unlock()
@@ -104,6 +129,9 @@ func (p *Pipeline) AppendPayload(done func(Cursor, error), payload record.Payloa
 }
 
 func (p *Pipeline) submit(condition wire.Condition, done producer.Callback, records [][]byte) error {
+	if err := p.prepareAppend(); err != nil {
+		return err
+	}
 	c := p.client
 	c.mutex.Lock()
 	condition = p.takeCondition(condition, len(records))

@@ -72,9 +72,6 @@ func (a *readAttempt) extendDeadline(workDuration time.Duration) {
 // connect opens a stream on some node, and applies its first message. It may return nil
 // without a stream, for the next call to set a new deadline.
 func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
-	if err := r.options.After.Validate(); err != nil {
-		return err
-	}
 	attempt.extendDeadline(r.workDuration)
 	r.workDuration = 0
 	if timeout := r.options.Timeout; timeout > 0 && !attempt.hasFallback {
@@ -120,13 +117,16 @@ func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
 		}
 	}
 	if r.lifetime.Err() != nil {
-		return ErrClosed
+		return r.getCloseCause()
 	}
 	return r.explainDelay(context.Cause(ctx))
 }
 
 // startRound lists the nodes to ask, or returns the verdict of the last round.
 func (r *Reader) startRound(ctx context.Context, attempt *readAttempt) (err error) {
+	if err := r.client.checkCursor(ctx, r.options.After); err != nil {
+		return err
+	}
 	if attempt.roundCount > 0 {
 		if attempt.refusal != nil && (!attempt.hasTransientFailure || errors.Is(attempt.refusal, ErrReleased)) {
 			return attempt.refusal
@@ -174,9 +174,13 @@ func (r *Reader) isLinearizable() bool {
 // recordFailure returns an error if no other node could do better.
 func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) error {
 	err = fmt.Errorf("node %s: %w", node, describeEOF(err))
+	if errors.Is(err, ErrLogDeleted) {
+		r.client.handleDeletion()
+		return err
+	}
 	answer, isAnswer := errors.AsType[*wire.Error](err)
 	isAboutRange := session.HasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeDiverged)
-	r.client.cluster.suspects.setSuspected(node, !isAboutRange)
+	r.client.cluster.suspects.setSuspected(node, !isAboutRange && !session.HasCode(err, wire.CodeNoReplica))
 	if errors.Is(err, ErrDiverged) || errors.Is(err, ErrOutOfRange) && answer.IsConfirmed {
 		return err
 	}
@@ -214,28 +218,37 @@ func (r *Reader) isBehindReader(refusal error) bool {
 func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error) {
 	c, options := r.client, &r.options
 	isInSite := func(member wire.MemberLocation) bool { return options.Site == "" || member.Site == options.Site }
-	_, isListed := c.cluster.GetView().FindEndpoint(options.Node)
+	findNode := func(view *session.View) (Endpoint, bool) {
+		endpoint, isKnown := view.FindEndpoint(options.Node)
+		return endpoint, isKnown && (c.log.isDefault() || view.HasMember(options.Node))
+	}
+	_, isListed := findNode(c.log.GetView())
 	if !isListed {
 		if _, err := c.runQuery(ctx, session.QueryMembers); err != nil {
 			return nil, err
 		}
-		isListed = options.Node == "" && slices.ContainsFunc(c.cluster.GetView().Members, isInSite)
+		isListed = options.Node == "" && slices.ContainsFunc(c.log.GetView().Members, isInSite)
 	}
 	if isRetry || !isListed {
 		c.refreshMembers(ctx)
 	}
-	current := c.cluster.GetView()
+	current := c.log.GetView()
 	if options.Node != "" {
-		endpoint, isKnown := current.FindEndpoint(options.Node)
-		if !isKnown && (isRetry || r.hasStarted) { // An earlier round found it.
+		switch endpoint, isKnown := findNode(current); {
+		case isKnown:
+			return []Endpoint{endpoint}, nil
+		case !c.log.isDefault():
+			return nil, wire.NewError(wire.CodeRemoved, "log %q has no replica on a node named %q", c.GetLogName(), options.Node)
+		case isRetry || r.hasStarted: // An earlier round found it.
 			return nil, wire.NewError(wire.CodeRemoved, "the cluster no longer has a node named %q", options.Node)
-		} else if !isKnown {
+		default:
 			return nil, fmt.Errorf("the cluster has no node named %q", options.Node)
 		}
-		return []Endpoint{endpoint}, nil
 	}
 	members := slices.DeleteFunc(slices.Clone(current.Members), func(member wire.MemberLocation) bool { return !isInSite(member) })
-	if len(members) == 0 {
+	if len(members) == 0 && !c.log.isDefault() {
+		return nil, fmt.Errorf("log %q has no replica in site %q", c.GetLogName(), options.Site)
+	} else if len(members) == 0 {
 		return nil, fmt.Errorf("the cluster has no node in site %q", options.Site)
 	}
 	if options.Site != "" || options.AnyNode {
@@ -286,7 +299,7 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, attempt *rea
 		}
 		return err
 	}
-	r.stream = newReadStream(r.client.lifetime, endpoint.Name, conn, r.client.cluster.revocations)
+	r.stream = newReadStream(r.client.groupLifetime, endpoint.Name, conn, r.client.cluster.revocations)
 	// The handshake shows that the node runs, so silence now is its wait for an offset.
 	if request := r.buildRequest(); request.MinOffset != nil || request.From != nil {
 		r.stream.offsetWait = minOffsetWait
@@ -309,7 +322,7 @@ func (r *Reader) sendRequest(ctx context.Context, attempt *readAttempt) error {
 func (r *Reader) buildRequest() *wire.ReadRequest {
 	options := &r.options
 	request := &wire.ReadRequest{
-		From: options.From, Count: options.Count, Follow: options.Follow, MinOffset: options.MinOffset,
+		Log: r.client.log.getID(), From: options.From, Count: options.Count, Follow: options.Follow, MinOffset: options.MinOffset,
 		MaxLag: options.MaxLag, AllowUnconfirmed: options.AllowUnconfirmed, PreviousTerm: r.previousTerm,
 		Since: options.Since, IncludeArchive: options.IncludeArchive, PreviousCluster: r.previousCluster,
 		AllowStale: r.hasStarted || !r.isLinearizable(), AcceptsKeepalives: true,

@@ -25,6 +25,7 @@ type ReadOptions struct {
 	// After, unless it is zero, replaces From: the read resumes after that record.
 	// It fails with [ErrDiverged] if a failover with data loss removed the record,
 	// or it is another cluster's, where From would skip the new records at the offsets that were reused.
+	// A cursor of another log gives [ErrWrongLog].
 	After Cursor
 	// Since, if From and After are not set, starts at the first record whose Time is not before it.
 	// It fails with [ErrReleased] if records of that time may have been released, and are not archived.
@@ -66,7 +67,7 @@ type Record struct {
 	// Data is valid until the next call of Next or Close.
 	Data []byte
 
-	cluster ClusterID
+	source *Client
 }
 
 // Lag is how far a node is behind the primary: Records, Bytes, and Staleness,
@@ -81,7 +82,7 @@ const UnknownStaleness = wire.UnknownStaleness
 type Reader struct {
 	client  *Client
 	options ReadOptions
-	// lifetime ends when the Reader or its Client is closed.
+	// lifetime ends when the Reader or its Client is closed, or the log is deleted.
 	lifetime    context.Context //nolint:containedctx // It bounds a fetch, which outlives a call of Next.
 	endLifetime context.CancelFunc
 	// While isFetching, a goroutine runs fetchRecords, and owns the fields from stream on.
@@ -149,7 +150,7 @@ func (r *Reader) Next(ctx context.Context) (Record, error) {
 		}
 	}
 	current := &r.spans[r.spanIndex]
-	result := Record{Offset: r.next - Offset(r.bufferedCount), Term: current.term, Time: current.time, cluster: r.client.cluster.options.Cluster}
+	result := Record{Offset: r.next - Offset(r.bufferedCount), Term: current.term, Time: current.time, source: r.client}
 	result.Data, current.payload = current.payload.Cut()
 	r.bufferedCount--
 	if current.recordCount--; current.recordCount == 0 {
@@ -238,11 +239,19 @@ func (r *Reader) closeStream() {
 	r.stream = nil
 }
 
-// checkEnd returns ErrClosed or io.EOF if there is nothing more to fetch.
+// getCloseCause returns ErrClosed or ErrLogDeleted once the lifetime has ended.
+func (r *Reader) getCloseCause() error {
+	if cause := context.Cause(r.lifetime); errors.Is(cause, ErrLogDeleted) {
+		return cause
+	}
+	return ErrClosed
+}
+
+// checkEnd returns ErrClosed, ErrLogDeleted or io.EOF if there is nothing more to fetch.
 func (r *Reader) checkEnd() error {
 	switch {
 	case r.lifetime.Err() != nil:
-		return ErrClosed
+		return r.getCloseCause()
 	case r.hasStarted && r.next >= r.end:
 		r.closeStream()
 		return io.EOF

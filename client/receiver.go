@@ -27,13 +27,14 @@ func (r *ReceiverReporter) ReportReceiver(ctx context.Context, status wire.Recei
 	if _, err := r.client.runQuery(ctx, session.QueryConnection); err != nil {
 		return nil, err
 	}
-	if primary := r.client.cluster.GetView().Candidates[0]; r.conn == nil || r.conn.Peer.Name != primary.Name || r.client.cluster.revocations.checkConnection(r.conn) != nil {
+	if primary := r.client.log.GetView().Candidates[0]; r.conn == nil || r.conn.Peer.Name != primary.Name || r.client.cluster.revocations.checkConnection(r.conn) != nil {
 		r.disconnect()
 		if r.conn, err = r.client.cluster.dialNode(ctx, primary, wire.ServiceReceiver); err != nil {
 			return nil, err
 		}
 	}
 	conn := r.conn
+	status.Log = r.client.log.getID()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if err = wire.WriteMessage(conn, &status); err == nil {
 		reply, err = wire.ReadReceiverStatus(conn.Frames)

@@ -170,11 +170,15 @@ func (l *revocationLoader) checkServer(ctx context.Context, server pki.Identity)
 
 // checkConnection fails if the server was revoked after the handshake. It does not block, since clones share the goroutine that reads.
 func (l *revocationLoader) checkConnection(conn *transport.Conn) error {
+	return l.checkPeer(&conn.Peer)
+}
+
+func (l *revocationLoader) checkPeer(server *pki.Identity) error {
 	if l.claimLoad() {
 		go l.loadRevocations()
 	}
 	if !l.hasAdded.Load() {
 		return nil
 	}
-	return cmp.Or(l.dialer.Credentials.CheckServer(conn.Peer), l.learned.CheckServer(conn.Peer))
+	return cmp.Or(l.dialer.Credentials.CheckServer(*server), l.learned.CheckServer(*server))
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -23,16 +24,22 @@ const (
 	lingerTimeout = 50 * time.Millisecond
 )
 
-var writeBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+var outputPool = sync.Pool{New: func() any { return new(output) }}
 
 // sender is the writing half of a connection. There is one writer because there
 // is one reference to write through: a goroutine takes the socket out of
-// idleSocket, under the Client's mutex, and puts it back when it has no output.
+// idleSocket, under the group's mutex, and puts it back when it has no output.
 type sender struct {
 	// idleSocket is nil during the dial, and while a writer has it.
 	idleSocket *transport.Conn
 	// queuedFrames holds the messages other than appends that await the writer.
 	queuedFrames []byte
+	// outputID is the link of the last frame that was encoded. Frames are written in that order.
+	outputID wire.LinkSelect
+	// ready holds the links that may have requests. They take turns, so that a busy one delays the others by at most one write.
+	ready []*link
+	// isWritable is true while the connection is in group.writable.
+	isWritable bool
 	// isClosing makes the writer close the connection when it has finished.
 	isClosing bool
 }
@@ -42,25 +49,35 @@ func (s *sender) takeSocket() (socket *transport.Conn) {
 	return socket
 }
 
-func (n *connection) hasOutput() bool {
-	return len(n.queuedFrames) > 0 || n.client.session.HasRequest(n.link)
+func (s *sender) hasOutput() bool { return len(s.queuedFrames) > 0 || len(s.ready) > 0 }
+
+// selectLink appends what makes the next frame of buffer belong to l.
+func (s *sender) selectLink(buffer []byte, l *link) []byte {
+	if s.outputID == l.id {
+		return buffer
+	}
+	s.outputID = l.id
+	return l.id.AppendFrame(buffer)
 }
 
-func (n *connection) queueMessage(message wire.Message) {
-	n.queuedFrames = message.AppendFrame(n.queuedFrames)
+func (n *connection) queueMessages(l *link, messages ...wire.Message) {
+	n.queuedFrames = n.selectLink(n.queuedFrames, l)
+	for _, message := range messages {
+		n.queuedFrames = message.AppendFrame(n.queuedFrames)
+	}
 	if socket := n.takeSocket(); socket != nil {
 		go n.runWriter(socket)
 	}
 }
 
 // closeAfter sends message at once if it can, since the program may be about to exit.
-func (n *connection) closeAfter(message wire.Message) {
+func (n *connection) closeAfter(l *link, message wire.Message) {
 	n.isClosing = true
 	time.AfterFunc(lingerTimeout, n.close)
 	socket := n.takeSocket()
 	if socket == nil {
-		n.queueMessage(message)
-	} else if isComplete, _ := socket.TrySend(message.AppendFrame(nil)); isComplete {
+		n.queueMessages(l, message)
+	} else if isComplete, _ := socket.TrySend(message.AppendFrame(n.selectLink(nil, l))); isComplete {
 		n.returnSocket(socket)
 	} else {
 		go n.runWriter(socket)
@@ -68,29 +85,34 @@ func (n *connection) closeAfter(message wire.Message) {
 }
 
 // sendAndUnlock sends the requests that are ready, and releases the mutex.
-func (c *Client) sendAndUnlock() {
-	defer c.mutex.Unlock()
-	link := c.session.GetActiveLink()
-	if link == nil {
-		return
+func (g *group) sendAndUnlock() {
+	defer g.mutex.Unlock()
+	for len(g.writable) > 0 {
+		n := g.writable[len(g.writable)-1]
+		n.isWritable, g.writable = false, slices.Delete(g.writable, len(g.writable)-1, len(g.writable))
+		if n.idleSocket == nil || !n.hasOutput() {
+			continue
+		}
+		if socket := n.takeSocket(); n.isLight() && n.writeOutput(socket, false) && !n.hasOutput() {
+			n.returnSocket(socket)
+		} else {
+			go n.runWriter(socket)
+		}
 	}
-	n := getConnection(link)
-	if n.idleSocket == nil || !n.hasOutput() {
-		return
+}
+
+func (s *sender) isLight() bool {
+	requestCount, byteCount := 0, 0
+	for _, l := range s.ready {
+		requestCount, byteCount = requestCount+l.CountUnanswered()+1, byteCount+l.client.session.Producer.GetBufferedBytes()
 	}
-	socket := n.takeSocket()
-	isLight := link.CountUnanswered() < maxInlineRequests && c.session.Producer.GetBufferedBytes() <= maxInlineBytes
-	if isLight && n.writeOutput(socket, false) && !n.hasOutput() {
-		n.returnSocket(socket)
-	} else {
-		go n.runWriter(socket)
-	}
+	return requestCount <= maxInlineRequests && byteCount <= maxInlineBytes
 }
 
 func (n *connection) runWriter(socket *transport.Conn) {
 	handleWriteError(socket, socket.FinishSend())
-	n.client.mutex.Lock()
-	defer n.client.mutex.Unlock()
+	n.group.mutex.Lock()
+	defer n.group.mutex.Unlock()
 	for n.hasOutput() {
 		n.writeOutput(socket, true)
 	}
@@ -103,41 +125,73 @@ func (n *connection) returnSocket(socket *transport.Conn) {
 	}
 }
 
-// writeOutput makes one write, during which it releases the mutex. Unless
-// isComplete, a writer goroutine must finish it.
-func (n *connection) writeOutput(socket *transport.Conn, mayBlock bool) (isComplete bool) {
-	c := n.client
-	pooled, _ := writeBufferPool.Get().(*[]byte)
-	buffer, requestCount := (*pooled)[:0], 0
-	buffer = append(buffer, n.queuedFrames...)
-	n.queuedFrames = nil
+// output is what one write sends.
+type output struct {
+	frames []byte
 	// largePayload is sent from the producer's memory, and so is not copied under the mutex.
-	var largePayload []byte
-	for ; len(buffer) < maxWriteBytes && largePayload == nil; requestCount++ {
-		request, ok := c.session.NextRequest(n.link)
+	largePayload []byte
+	reports      []sendReport
+}
+
+// sendReport is one call of Hooks.OnSend.
+type sendReport struct {
+	hook                    func(requestCount, byteCount int)
+	requestCount, byteCount int
+}
+
+func (o *output) isFull() bool { return len(o.frames) >= maxWriteBytes || o.largePayload != nil }
+
+// addRequests adds the requests of l until it has no more or the output is full.
+func (s *sender) addRequests(o *output, l *link) {
+	requestCount, previousBytes := 0, len(o.frames)
+	for ; !o.isFull(); requestCount++ {
+		request, ok := l.takeRequest()
 		if !ok {
 			break
 		}
-		if len(request.Payload) > producer.MaxSharedBytes {
-			buffer, largePayload = request.AppendPrefix(buffer), request.Payload
+		if o.frames = s.selectLink(o.frames, l); len(request.Payload) > producer.MaxSharedBytes {
+			o.frames, o.largePayload = request.AppendPrefix(o.frames), request.Payload
 		} else {
-			buffer = request.AppendFrame(buffer)
+			o.frames = request.AppendFrame(o.frames)
 		}
 	}
-	c.mutex.Unlock()
-	defer c.mutex.Lock()
+	if hook := l.client.hooks.OnSend; hook != nil && requestCount > 0 {
+		o.reports = append(o.reports, sendReport{hook, requestCount, len(o.frames) - previousBytes + len(o.largePayload)})
+	}
+}
+
+// writeOutput makes one write, during which it releases the mutex. Unless
+// isComplete, a writer goroutine must finish it.
+func (n *connection) writeOutput(socket *transport.Conn, mayBlock bool) (isComplete bool) {
+	o, _ := outputPool.Get().(*output)
+	o.frames, n.queuedFrames = append(o.frames, n.queuedFrames...), nil
+	turnCount := 0
+	for ; turnCount < len(n.ready) && !o.isFull(); turnCount++ {
+		l := n.ready[turnCount]
+		if n.addRequests(o, l); o.isFull() && l.hasRequest() {
+			n.ready = append(n.ready, l)
+		} else {
+			l.isReady = false
+		}
+	}
+	n.ready = slices.Delete(n.ready, 0, turnCount)
+	n.group.mutex.Unlock()
+	defer n.group.mutex.Lock()
 	var err error
 	if isComplete = true; mayBlock {
-		err = socket.Send(buffer, largePayload)
-	} else if len(buffer) > 0 { // Within maxInlineBytes, there is no largePayload.
-		isComplete, err = socket.TrySend(buffer)
+		err = socket.Send(o.frames, o.largePayload)
+	} else if len(o.frames) > 0 { // Within maxInlineBytes, there is no largePayload.
+		isComplete, err = socket.TrySend(o.frames)
 	}
 	handleWriteError(socket, err)
-	if onSend := c.cluster.options.Hooks.OnSend; onSend != nil && err == nil && requestCount > 0 {
-		onSend(requestCount, len(buffer)+len(largePayload))
+	for _, report := range o.reports {
+		if err == nil {
+			report.hook(report.requestCount, report.byteCount)
+		}
 	}
-	*pooled = buffer
-	writeBufferPool.Put(pooled)
+	clear(o.reports)
+	*o = output{frames: o.frames[:0], reports: o.reports[:0]}
+	outputPool.Put(o)
 	return isComplete
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,7 +16,6 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
@@ -37,11 +37,15 @@ const (
 // Trim blocks until the witnesses have committed the change or ctx ends. An
 // error matches [ErrRefused] or [ErrUnknown].
 func (c *Client) Trim(ctx context.Context, offset Offset) error {
+	if err := cmp.Or(c.bindLog(ctx), context.Cause(c.log.lifetime)); err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
 	body, err := json.Marshal(struct {
 		Offset  Offset        `json:"offset"`
 		Request ids.RequestID `json:"request_id"`
 		LogKind LogKind       `json:"log_kind,omitempty"`
-	}{offset, ids.NewRequestID(), c.cluster.options.LogKind})
+		Log     LogID         `json:"log_id,omitempty"`
+	}{offset, ids.NewRequestID(), c.cluster.options.LogKind, c.log.getID()})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
@@ -53,6 +57,9 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 	case call.isCommitted:
 		return nil
 	case call.refusal != nil:
+		if errors.Is(call.refusal, ErrLogDeleted) {
+			c.handleDeletion()
+		}
 		return fmt.Errorf("%w: trim to offset %d: %w", call.outcome, offset, call.refusal)
 	default:
 		return fmt.Errorf("%w: trim to offset %d: %w: %w", call.outcome, offset, getContextError(ctx), call.lastErr)
@@ -106,7 +113,7 @@ func (t *trimCall) askWitnesses(ctx context.Context) {
 			}
 		}
 		if sources := slices.Concat(view.Candidates, view.Witnesses); isOpen() {
-			refreshing.Go(func() { t.client.fetchConfiguration(ctx, sources[round%len(sources)]) }) // The witnesses may have been replaced.
+			refreshing.Go(func() { t.client.refreshWitnesses(ctx, sources[round%len(sources)]) })
 			t.awaitResult(ctx.Done(), trimRetryDelay)
 			t.checkRejections(round+1 >= len(sources))
 		}
@@ -157,10 +164,11 @@ func (t *trimCall) startRequest(ctx context.Context, endpoint Endpoint) bool {
 	witness.isConnected.Store(false)
 	witness.isPending, witness.timeout = true, witness.timeout+httpTimeoutStep
 	t.pendingCount++
+	url := "https://" + endpoint.Address + t.client.log.getPath("trim")
 	go func() {
 		requestCtx, cancel := context.WithTimeout(ctx, witness.timeout)
 		defer cancel()
-		status, mayBeApplied, err := postTrim(requestCtx, witness.httpClient, endpoint, t.body, &witness.isConnected)
+		status, mayBeApplied, err := postTrim(requestCtx, witness.httpClient, url, t.body, &witness.isConnected)
 		t.results <- trimResult{witness, status, mayBeApplied, err, ctx.Err() != nil}
 	}()
 	return true
@@ -192,21 +200,17 @@ func (t *trimCall) applyResult(result trimResult) {
 	}
 }
 
-func postTrim(ctx context.Context, httpClient *http.Client, witness Endpoint, body []byte, wasConnected *atomic.Bool) (status int, mayBeApplied bool, err error) {
+func postTrim(ctx context.Context, httpClient *http.Client, url string, body []byte, wasConnected *atomic.Bool) (status int, mayBeApplied bool, err error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }})
-	var reply struct {
-		Message string `json:"message"`
-	}
-	status, err = exchangeJSON(ctx, httpClient, http.MethodPost, "https://"+witness.Address+"/v1/trim", body, &reply)
+	var reply errorReply
+	status, err = exchangeJSON(ctx, httpClient, http.MethodPost, url, body, &reply)
 	switch {
 	case status == http.StatusOK:
 		return status, true, nil
 	case err != nil:
 		return status, wasConnected.Load(), err
-	case status == http.StatusForbidden:
-		return status, false, wire.NewError(wire.CodeForbidden, "%s", reply.Message)
 	default:
-		return status, status/100 == 5 && status != http.StatusServiceUnavailable, errors.New(reply.Message)
+		return status, status/100 == 5 && status != http.StatusServiceUnavailable, reply.convertToError(status)
 	}
 }
 

@@ -34,8 +34,8 @@ func (h *Host) deliverResults(results []replication.Result) {
 		result := &results[index]
 		cost += getAppendCost(result.PayloadBytes)
 		switch caller := result.Caller.(type) {
-		case *session:
-			caller.getLoop().queueResult(result)
+		case *clientLink:
+			caller.session.getLoop().queueResult(result)
 		case appendCall:
 			caller <- result.AppendResult
 		case appendCallback:

@@ -97,9 +97,9 @@ func (l *clientLoop) answerResults() {
 	now := time.Now()
 	for index := range results {
 		result := &results[index]
-		c := result.Caller.(*session)
-		if current := c.getLoop(); current == l {
-			c.answerAppend(now, &result.AppendResult, result.PayloadBytes)
+		link := result.Caller.(*clientLink)
+		if current := link.session.getLoop(); current == l {
+			link.answerAppend(now, &result.AppendResult, result.PayloadBytes)
 		} else {
 			current.queueResult(result)
 			current.wakeForResults()

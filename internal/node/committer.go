@@ -213,6 +213,7 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 	}
 	if ready.HasLocationChange {
 		r.locationChanged.WakeAll()
+		r.host.announceLocation(r.GetLogID())
 	}
 	if isViewNew {
 		r.reader.WakeReaders(&r.view)

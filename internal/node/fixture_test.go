@@ -143,9 +143,9 @@ func (n *testNode) occupyBudget() (release func()) { return n.occupy(n.unsaved, 
 
 // countSessions calls matches on the loop of each session.
 func (n *testNode) countSessions(matches func(*session) bool) (sessionCount int) {
-	for key := range n.sessions.Range {
-		c, results := key.(*session), make(chan bool, 1)
-		c.socket.Post(func() { results <- matches(c) })
+	for _, l := range n.announcer.listLinks(ids.DefaultLog) {
+		c, results := l.session, make(chan bool, 1)
+		c.socket.Post(func() { results <- l == c.firstLink && matches(c) })
 		select {
 		case isMatch := <-results:
 			if isMatch {

@@ -55,8 +55,7 @@ type Host struct {
 	pollers *poller.Group
 	// committerDone is closed once no event will run.
 	committerDone chan struct{}
-	// sessions holds each open *session as a key.
-	sessions sync.Map
+	announcer     announcer
 	// uploads covers the appends that are arriving, and unsaved those that a replica has.
 	uploads, unsaved     *budget
 	readLimits           *reads.Limits
@@ -182,9 +181,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 		h.logger.Info("node started", "address", h.process.Address, "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 	}
 	h.startTicker()
-	// Released clients adopt any location with a higher epoch, so sessions hear only of the log `default`.
-	announced := h.GetDefaultReplica()
-	for _, run := range []func(){announced.runLocationUpdates, announced.runMemberAnnouncements, h.runMaintenance, h.runScrub, h.runPollers} {
+	for _, run := range []func(){h.runAnnouncements, h.runMaintenance, h.runScrub, h.runPollers} {
 		h.workers.start(run)
 	}
 	h.stop(h.listener.Serve(h.lifetime, socket))
@@ -213,8 +210,8 @@ func (h *Host) closeStorage() (err error) {
 	return errors.Join(err, h.store.Close())
 }
 
-func (h *Host) findReader(log ids.LogID) (*reads.Service, error) {
-	r, refusal := h.findReplica(log)
+func (h *Host) findReader(client *pki.Identity, log ids.LogID) (*reads.Service, error) {
+	r, refusal := h.resolveLog(client, log)
 	if refusal != nil {
 		return nil, refusal
 	}

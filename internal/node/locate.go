@@ -1,117 +1,98 @@
 package node
 
 import (
-	"math"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/wait"
 )
 
-// New members are announced to announcedSessionCount sessions in each announcementInterval,
-// because thousands of replies at once would delay the appends.
-const (
-	announcedSessionCount = 4
-	announcementInterval  = time.Millisecond
-)
+// resolveLog returns the replica that serves a client's request for log. Every request of a session or a read passes here.
+func (h *Host) resolveLog(_ *pki.Identity, log ids.LogID) (*Replica, *wire.Error) {
+	if r := h.FindReplica(log); r != nil {
+		return r, nil
+	}
+	return nil, h.newAbsenceError(log)
+}
 
-// serveLocate answers at once if the term has reached minTerm. Otherwise
-// announceLocation answers, or else the timer: a held Locate has no goroutine,
+// newAbsenceError does not say that log is unknown, which only the witnesses can.
+func (h *Host) newAbsenceError(log ids.LogID) *wire.Error {
+	refusal := wire.NewError(wire.CodeNoReplica, "%s has no replica of the log with ID %d", h.process.Name, log)
+	refusal.Log = log
+	return refusal
+}
+
+func (c *session) resolveLog(log ids.LogID) (*Replica, *wire.Error) {
+	return c.host.resolveLog(&c.conn.Peer, log)
+}
+
+// serveLocate answers at once if the term has reached MinTerm. Otherwise
+// the announcer answers, or else the timer: a held Locate has no goroutine,
 // so thousands cost a new primary nothing but their replies.
-func (c *session) serveLocate(r *Replica, minTerm ids.Term) {
-	if location := r.GetLocation(); location.Term >= minTerm {
-		c.answerLocate(&location)
+func (l *clientLink) serveLocate(request *wire.Locate) {
+	c := l.session
+	if request.Log != l.id.Log { // A released client would adopt the answer for `default`.
+		refusal := wire.NewError(wire.CodeMalformed, "the Locate names log ID %d, expected that of its link, %d", request.Log, l.id.Log)
+		refusal.Log = request.Log
+		l.addReply(refusal)
 		return
 	}
-	if c.locateTimer != nil {
+	r, refusal := c.resolveLog(l.id.Log)
+	if refusal == nil && !l.isSubscribed {
+		l.subscribe(r)
+		r, refusal = c.resolveLog(l.id.Log) // It may have closed before the subscription.
+	}
+	if refusal != nil {
+		l.refuseLocate(refusal)
+		return
+	}
+	if c.conn.Hello.LogKind == topology.LogKindPostgres {
+		l.countAsReceiver(r)
+	}
+	if location := r.GetLocation(); location.Term >= request.MinTerm {
+		l.answerLocate(&location)
+		return
+	}
+	if l.locateTimer != nil {
 		return
 	}
 	var timer *time.Timer
 	timer = c.startTimer(wire.MaxLocateWait, func() {
-		if c.locateTimer == timer {
-			c.answerLocate(new(r.GetLocation()))
+		if l.locateTimer == timer {
+			l.serveLocate(&wire.Locate{Log: l.id.Log})
 		}
 	})
-	c.locateTimer = timer
-	c.requestCount++
+	l.locateTimer = timer
+	l.countRequests(1)
 }
 
 // answerLocate also answers any held Locate.
-func (c *session) answerLocate(location wire.Message) {
-	if c.locateTimer != nil {
-		c.locateTimer.Stop()
-		c.locateTimer = nil
-		c.requestCount--
-	}
-	c.addReply(location)
+func (l *clientLink) answerLocate(location wire.Message) {
+	l.stopLocateTimer()
+	l.addReply(location)
 }
 
-// runLocationUpdates passes each configuration on to the listener, and a new or
-// coming primary on to the writers.
-func (r *Replica) runLocationUpdates() {
-	for previous := r.GetLocation(); ; {
-		changed := r.locationChanged.Subscribe()
-		if configuration := r.GetConfiguration(); configuration != nil {
-			r.host.listener.SetRevocations(configuration.Revocations)
-		}
-		location := r.GetLocation()
-		r.host.preparePollers(&previous, &location)
-		r.host.announceLocation(&previous, &location)
-		if previous = location; !wait.Receive(r.host.lifetime, changed) {
-			return
-		}
+func (l *clientLink) stopLocateTimer() {
+	if l.locateTimer != nil {
+		l.locateTimer.Stop()
+		l.locateTimer = nil
+		l.countRequests(-1)
 	}
 }
 
-// runMemberAnnouncements tells every client of each new node and witness, which it needs once the others are
-// gone, of a new successor, and that this node no longer leads. A backlog of appends follows those changes, and must not wait for the announcements.
-func (r *Replica) runMemberAnnouncements() {
-	h := r.host
-	for previous := r.GetLocation(); ; {
-		changed, location := r.locationChanged.Subscribe(), r.GetLocation()
-		if location.HasNewEndpoint(&previous) || location.Term == previous.Term && location.HasNewSuccessor(&previous) || previous.IsPrimary && !location.IsPrimary {
-			sessionCount := 0
-			for key := range h.sessions.Range {
-				c := key.(*session)
-				c.socket.Post(func() { c.answerLocate(r.role.Load().getAnnouncement()) })
-				if sessionCount++; sessionCount%announcedSessionCount == 0 && wait.Sleep(h.lifetime, announcementInterval) != nil {
-					return
-				}
-			}
-		}
-		if previous = location; !wait.Receive(h.lifetime, changed) {
-			return
-		}
-	}
-}
-
-// preparePollers keeps the sessions spread over all pollers until a change of primary is over,
-// because it makes all of them ready at once. A standby's are idle, so that costs nothing.
-func (h *Host) preparePollers(previous, location *wire.Location) {
-	isSettled := func(l *wire.Location) bool { return l.IsPrimary && l.SwitchoverTarget == "" }
-	if !isSettled(location) {
-		h.pollers.Expand(math.MaxInt64)
-	} else if !isSettled(previous) {
-		h.pollers.Expand(0)
-	}
-}
-
-// announceLocation tells the writers of a new or coming primary. Any other
-// node answers only those who wait, since further copies would compete with the first appends of the term.
-func (h *Host) announceLocation(previous, location *wire.Location) {
-	if location.Term == previous.Term && location.SwitchoverTarget == previous.SwitchoverTarget {
+// refuseLocate refers the client onward: the members of `default` are all nodes that may have the log.
+func (l *clientLink) refuseLocate(refusal *wire.Error) {
+	c := l.session
+	if l.unsubscribe(); l.isClosed {
 		return
 	}
-	frame, isUnsolicited := wire.Message(encodedFrame(location.AppendFrame(nil))), location.IsPrimary
-	for key := range h.sessions.Range {
-		c := key.(*session)
-		c.socket.Post(func() {
-			if isUnsolicited || c.locateTimer != nil {
-				c.answerLocate(frame)
-			}
-		})
+	if role := c.host.GetDefaultReplica().role.Load(); role.location.Epoch != c.referredEpoch {
+		c.referredEpoch = role.location.Epoch
+		c.firstLink.answerLocate(role.getAnnouncement())
 	}
+	l.answerLocate(&wire.Location{Log: l.id.Log, Refusal: refusal})
 }
 
 // encodedFrame is a message that is encoded once and sent many times.

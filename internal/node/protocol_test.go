@@ -35,7 +35,7 @@ func TestResultNamesItsAppendAmongProducersAndLogs(t *testing.T) {
 		log            ids.LogID
 		expectedOffset ids.Offset
 		code           wire.Code
-	}{{ids.DefaultLog, 0, wire.CodeOK}, {ids.DefaultLog, 0, wire.CodeConflict}, {7, 1, wire.CodeUnknownLog}, {ids.DefaultLog, 1, wire.CodeOK}} {
+	}{{ids.DefaultLog, 0, wire.CodeOK}, {ids.DefaultLog, 0, wire.CodeConflict}, {7, 1, wire.CodeNoReplica}, {ids.DefaultLog, 1, wire.CodeOK}} {
 		request := wire.Append{
 			Log: test.log, Producer: ids.NewProducerID(), Sequence: 1, NotBefore: wire.AnyOffset, ExpectedOffset: test.expectedOffset,
 			Checksum: payload.ComputeChecksum(), Payload: payload,
@@ -48,16 +48,16 @@ func TestResultNamesItsAppendAmongProducersAndLogs(t *testing.T) {
 	n.requireLog([]byte("a"), []byte("a"))
 }
 
-func TestQueryForAnUnknownLogIsRefused(t *testing.T) {
+func TestQueryForALogWithoutAReplicaIsRefused(t *testing.T) {
 	n := startNode(t)
 	client := n.connect(wire.ServiceClient)
 	for query, connection := range map[wire.Message]*testClient{
-		&wire.Locate{Log: 7}: client, &wire.GetBounds{Log: 7}: client, &wire.ReadRequest{Log: 7}: n.connect(wire.ServiceRead),
+		&wire.GetBounds{Log: 7}: client, &wire.ReadRequest{Log: 7}: n.connect(wire.ServiceRead),
 	} {
 		connection.send(query.AppendFrame(nil))
 		err := connection.awaitFailure()
-		if refusal, found := errors.AsType[*wire.Error](err); !found || refusal.Code != wire.CodeUnknownLog || refusal.Log != 7 {
-			t.Errorf("error for %T is %v, expected code %s for log 7", query, err, wire.CodeUnknownLog)
+		if refusal, found := errors.AsType[*wire.Error](err); !found || refusal.Code != wire.CodeNoReplica || refusal.Log != 7 {
+			t.Errorf("error for %T is %v, expected code %s for log 7", query, err, wire.CodeNoReplica)
 		}
 	}
 	client.requireSaved([]byte("a"))

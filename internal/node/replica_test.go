@@ -109,7 +109,7 @@ func TestAppendToAFullDiskIsSavedOnceThereIsSpace(t *testing.T) {
 
 func TestPipelinesOfManySessionsStayInOrder(t *testing.T) {
 	n := startNode(t)
-	const clientCount, appendCount = 100, 2 * maxSessionRequests
+	const clientCount, appendCount = 100, 2 * wire.MaxLinkRequests
 	clients := make([]*testClient, clientCount)
 	for index := range clients {
 		clients[index] = n.connect(wire.ServiceClient)

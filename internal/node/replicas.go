@@ -60,7 +60,7 @@ func (h *Host) findReplica(log ids.LogID) (*Replica, *wire.Error) {
 	if r := h.FindReplica(log); r != nil {
 		return r, nil
 	}
-	return nil, wire.CheckLog(log)
+	return nil, h.newAbsenceError(log)
 }
 
 // GetLogID returns the ID of the replica's log.

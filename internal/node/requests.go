@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -22,6 +23,10 @@ const (
 
 	discardEverything = math.MaxInt
 )
+
+var clientFrameTypes = []wire.Type{
+	wire.TypeAppend, wire.TypeLinkSelect, wire.TypeLocate, wire.TypeGetBounds, wire.TypeCloseProducer, wire.TypeLinkClose,
+}
 
 // stage is how far a request has been read.
 type stage uint8
@@ -108,12 +113,15 @@ func (c *session) finishHeader() error {
 	case frameType.IsIgnored() && bodyLength <= wire.MaxFrameBytes:
 		c.endRequest(bodyLength)
 		return nil
-	case frameType != wire.TypeAppend && frameType != wire.TypeLocate && frameType != wire.TypeGetBounds && frameType != wire.TypeCloseProducer:
+	case !slices.Contains(clientFrameTypes, frameType):
 		return wire.NewError(wire.CodeMalformed, "frame type %d is not valid on a client connection", frameType)
 	case frameType != wire.TypeAppend && bodyLength > maxHeadBytes:
 		return wire.NewError(wire.CodeMalformed, "frame of %d bytes exceeds the limit of %d", bodyLength, maxHeadBytes)
 	case bodyLength > wire.MaxFrameBytes:
 		return wire.NewError(wire.CodeTooLarge, "frame of %d bytes exceeds the limit of %d", bodyLength, wire.MaxFrameBytes)
+	case c.input.isFull(frameType): // So one busy writer takes only a share of maxUnsavedBytes.
+		c.isPaused = true
+		return transport.ErrWouldBlock
 	}
 	in.body = buffers.Get(min(bodyLength, maxHeadBytes))
 	in.stage, in.missing, in.bodyLength = stageHead, *in.body, bodyLength
@@ -131,16 +139,20 @@ func (c *session) finishHead() error {
 		return err
 	}
 	in.payloadBytes = len(message.Payload) + in.bodyLength - len(*in.body)
-	c.countAppend(message.Sequence, in.payloadBytes)
+	c.input.countAppend(message.Sequence, in.payloadBytes)
 	switch refusal := c.checkWriter("appending"); {
 	case refusal != nil:
 		c.refuseAppend(refusal) // A result, because a closed connection would leave the outcome unknown.
 	case in.payloadBytes > record.MaxPayloadBytes:
 		c.refuseAppend(replication.NewPayloadSizeError(in.payloadBytes))
+	case c.input.isWaiting:
+		c.refuseAppend(wire.NewError(wire.CodeOutOfOrder, "an earlier append waits for the append buffers of %s", c.host.process.Name))
 	case len(*in.body) == in.bodyLength:
 		c.finishAppend()
 	case c.host.uploads.tryAcquire(int64(in.bodyLength)):
 		c.awaitRest()
+	case c.isShared():
+		c.refuseAppend(c.host.newUploadLimitError())
 	default:
 		c.awaitBudget(c.host.uploads, int64(in.bodyLength), c.awaitRest)
 	}
@@ -158,13 +170,19 @@ func (c *session) awaitRest() {
 
 func (c *session) finishAppend() {
 	message, _ := wire.ParseAppend(*c.inbox.body) // finishHead has parsed it once.
-	r, request, refusal := c.host.validateAppend(message, c)
+	var request replication.Request
+	r, refusal := c.resolveLog(message.Log)
+	if refusal == nil {
+		request, refusal = replication.NewRequest(message, c.input)
+	}
 	request.LogKind = c.conn.Hello.LogKind
 	switch cost := getAppendCost(len(message.Payload)); {
 	case refusal != nil:
 		c.refuseAppend(refusal)
 	case c.host.unsaved.tryAcquire(cost):
 		c.submitAppend(r, &request)
+	case c.isShared():
+		c.deferAppend(r, request, cost)
 	default:
 		queued := request
 		c.awaitBudget(c.host.unsaved, cost, func() { c.submitAppend(r, &queued) })
@@ -176,6 +194,44 @@ func (c *session) submitAppend(r *Replica, request *replication.Request) {
 	c.getLoop().addEvent(r, event{request: *request, body: c.inbox.body})
 	c.inbox.body = nil
 	c.endRequest(0)
+}
+
+// deferAppend lets an append wait for its cost of Host.unsaved while the other links are read.
+// The later appends of its link are refused meanwhile, and so take no memory.
+func (c *session) deferAppend(r *Replica, request replication.Request, cost int64) {
+	h, in, l := c.host, &c.inbox, c.input
+	if in.uploadBytes == 0 && !h.uploads.tryAcquire(int64(in.bodyLength)) {
+		c.refuseAppend(h.newUploadLimitError())
+		return
+	}
+	body, uploadBytes := in.body, int64(in.bodyLength)
+	in.body, in.uploadBytes, l.isWaiting, request.MayKeepPayload = nil, 0, true, true
+	c.endRequest(0)
+	var keepalives *time.Timer
+	keepalives = c.startTimer(progressInterval, func() {
+		if keepalives != nil {
+			l.addReply(wire.Signal(wire.TypeKeepalive))
+			keepalives.Reset(progressInterval)
+		}
+	})
+	h.unsaved.enqueue(cost, func(isGranted bool) {
+		c.socket.Post(func() {
+			keepalives.Stop()
+			keepalives, l.isWaiting = nil, false
+			h.uploads.release(uploadBytes)
+			if isGranted {
+				c.getLoop().addEvent(r, event{request: request, body: body})
+				return
+			}
+			refusal := h.newOverloadError()
+			l.answerAppend(time.Now(), new(request.NewResult(refusal.Code, refusal.Message)), len(request.Payload))
+			buffers.Put(body)
+		})
+	})
+}
+
+func (h *Host) newUploadLimitError() *wire.Error {
+	return wire.NewError(wire.CodeOverloaded, "%s is overloaded: its buffers for arriving appends are full", h.process.Name)
 }
 
 // awaitBudget stops reading until the append has byteCount of source, and then calls proceed.
@@ -201,7 +257,7 @@ func (c *session) awaitBudget(source *budget, byteCount int64, proceed func()) {
 func (c *session) refuseAppend(refusal *wire.Error) {
 	in := &c.inbox
 	message, _ := wire.ParseAppend(*in.body) // finishHead has parsed it once.
-	c.answerAppend(time.Now(), new(message.NewResult(refusal.Code, refusal.Message)), in.payloadBytes)
+	c.input.answerAppend(time.Now(), new(message.NewResult(refusal.Code, refusal.Message)), in.payloadBytes)
 	c.endRequest(in.bodyLength - len(*in.body) + len(in.missing))
 }
 
@@ -218,10 +274,10 @@ func (c *session) watchProgress() {
 		case in.progressTimer != timer:
 			return
 		case in.stage == stageQueued:
-			c.addReply(wire.Signal(wire.TypeKeepalive))
+			c.input.addReply(wire.Signal(wire.TypeKeepalive))
 		case len(in.missing) < missingBytes:
 			uploads.hasProgress.Store(true)
-			c.addReply(wire.Signal(wire.TypeKeepalive))
+			c.input.addReply(wire.Signal(wire.TypeKeepalive))
 		case uploads.isAwaited():
 			c.refuseAppend(wire.NewError(wire.CodeOverloaded, "%s is overloaded, and none of the last %d bytes of this append arrived for %s",
 				c.host.process.Name, len(in.missing), progressInterval))

@@ -10,16 +10,12 @@ import (
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
-	// A session reads no further ahead than this, so that one busy writer takes only a
-	// share of maxUnsavedBytes, and one that reads no replies is stopped.
-	maxSessionRequests = 8 * wire.MaxUnresolvedAppends
-	maxSessionBytes    = 8 << 20
-	maxReplyBytes      = 16 << 10
+	// maxReplyBytes stops the reading of a client that reads no replies.
+	maxReplyBytes = 16 << 10
 	// refusalLinger is how long a connection stays open after a protocol error.
 	// Closing it with unread input would reset it, and could lose the message.
 	refusalLinger = 200 * time.Millisecond
@@ -33,35 +29,37 @@ type session struct {
 	socket *poller.Socket
 	inbox  inbox
 
-	// requestCount and requestBytes cover the requests that have no reply yet.
-	requestCount, requestBytes int
-	replies                    []byte
+	// links holds the open links. firstLink, whose ID is zero, lasts as long as the session.
+	links           map[wire.LinkSelect]*clientLink
+	firstLink       *clientLink
+	isFirstLinkUsed bool
+	// input is the link of the next request, and outputID that of the last reply.
+	input    *clientLink
+	outputID wire.LinkSelect
+	// referredEpoch is that of `default` in the last referral.
+	referredEpoch ids.Epoch
+
+	// requestCount covers the requests of all links that have no reply yet.
+	requestCount int
+	replies      []byte
 	// isPaused is set while reading waits for replies to be written.
 	isPaused bool
 	// isEnding is set once the client has sent its last request.
 	isEnding, isClosed bool
-	// timedSequence is the append whose latency is being measured since timedAt.
-	timedSequence ids.Sequence
-	timedAt       time.Time
-	// locateTimer runs while a Locate is held.
-	locateTimer *time.Timer
 }
 
 func (h *Host) serveSession(ctx context.Context, conn *transport.Conn) {
 	c := &session{host: h, conn: conn}
+	c.firstLink = &clientLink{session: c}
+	c.input, c.links = c.firstLink, map[wire.LinkSelect]*clientLink{{}: c.firstLink}
 	c.inbox.awaitHeader()
 	var err error
 	if c.socket, err = h.pollers.Adopt(conn, c.handleReady); err != nil {
 		h.logger.Debug("cannot poll a client connection", "error", err)
 		return
 	}
-	if conn.Hello.LogKind == topology.LogKindPostgres {
-		r := h.GetDefaultReplica()
-		r.post(func(time.Time) { r.core.CountReceivers(1) })
-		defer r.post(func(time.Time) { r.core.CountReceivers(-1) })
-	}
 	h.metrics.sessionCount.Inc()
-	h.sessions.Store(c, nil)
+	c.firstLink.subscribe(h.GetDefaultReplica())
 	c.socket.Start()
 	<-ctx.Done()
 	h.metrics.sessionCount.Dec()
@@ -74,7 +72,9 @@ func (c *session) close() {
 	if !c.isClosed {
 		c.isClosed = true
 		c.abandonRequest()
-		c.host.sessions.Delete(c)
+		for _, l := range c.links {
+			l.close()
+		}
 		_ = c.conn.Close()
 	}
 }
@@ -94,7 +94,7 @@ func (c *session) handleReady() {
 	case err == nil, errors.Is(err, transport.ErrWouldBlock):
 	case isRefusal:
 		c.abandonRequest()
-		c.addReply(refusal)
+		c.input.addReply(refusal)
 		c.socket.Schedule()
 		c.startTimer(refusalLinger, c.close)
 	case errors.Is(err, io.EOF) && c.inbox.stage != stageRest:
@@ -112,38 +112,8 @@ func (c *session) closeIfFinished() {
 	}
 }
 
-// isFull reports whether the session must answer some requests before it reads another.
-func (c *session) isFull() bool {
-	return c.requestCount >= maxSessionRequests || c.requestBytes >= maxSessionBytes || len(c.replies) >= maxReplyBytes || c.socket.HasUnsentOutput()
-}
-
-func (c *session) countAppend(sequence ids.Sequence, payloadBytes int) {
-	c.requestCount++
-	c.requestBytes += payloadBytes
-	if c.timedSequence == 0 {
-		c.timedSequence, c.timedAt = sequence, time.Now()
-	}
-}
-
-func (c *session) answerAppend(now time.Time, result *wire.AppendResult, payloadBytes int) {
-	var latency time.Duration
-	if result.Sequence == c.timedSequence {
-		c.timedSequence, latency = 0, now.Sub(c.timedAt)
-	}
-	c.host.metrics.observeAppend(result.Code, payloadBytes, latency)
-	c.requestCount--
-	c.requestBytes -= payloadBytes
-	c.addReply(result)
-}
-
-// addReply sends message at the end of the round, together with the session's other replies.
-func (c *session) addReply(message wire.Message) {
-	if len(c.replies) == 0 {
-		loop := c.getLoop()
-		loop.writers = append(loop.writers, c)
-	}
-	c.replies = message.AppendFrame(c.replies)
-}
+// isFull reports whether the client must read some replies before the session reads another request.
+func (c *session) isFull() bool { return len(c.replies) >= maxReplyBytes || c.socket.HasUnsentOutput() }
 
 // writeReplies never blocks: the socket keeps what the kernel does not take.
 func (c *session) writeReplies() {
@@ -158,33 +128,30 @@ func (c *session) writeReplies() {
 
 // serveQuery starts a request other than an append.
 func (c *session) serveQuery(frameType wire.Type, body []byte) error {
-	if frameType == wire.TypeCloseProducer {
+	l := c.input
+	switch frameType { //nolint:exhaustive // finishHeader has refused the others.
+	case wire.TypeLinkSelect:
+		return c.selectLink(body)
+	case wire.TypeLinkClose:
+		l.handleClose()
+		return nil
+	case wire.TypeCloseProducer:
 		return c.closeProducer(body)
 	}
 	query, err := wire.ParseJSON[wire.Locate](body) // A GetBounds has only its Log.
 	if err != nil {
 		return err
 	}
-	switch r, refusal := c.host.findReplica(query.Log); {
-	case refusal != nil:
-		c.addReply(refusal)
-	case frameType == wire.TypeGetBounds:
-		c.requestCount++
-		c.getLoop().addEvent(r, event{run: func(now time.Time) { r.core.ConfirmBounds(now, c) }})
-	default:
-		c.serveLocate(r, query.MinTerm)
+	c.isFirstLinkUsed = c.isFirstLinkUsed || l == c.firstLink
+	if frameType == wire.TypeLocate {
+		l.serveLocate(query)
+	} else if r, refusal := c.resolveLog(query.Log); refusal != nil {
+		l.addReply(refusal)
+	} else {
+		l.countRequests(1)
+		c.getLoop().addEvent(r, event{run: func(now time.Time) { r.core.ConfirmBounds(now, l) }})
 	}
 	return nil
-}
-
-func (c *session) handleBounds(bounds wire.Bounds, refusal *wire.Error) {
-	c.socket.Post(func() {
-		if c.requestCount--; refusal != nil {
-			c.addReply(refusal)
-		} else {
-			c.addReply(&bounds)
-		}
-	})
 }
 
 func (c *session) closeProducer(body []byte) error {
@@ -192,7 +159,7 @@ func (c *session) closeProducer(body []byte) error {
 		return refusal
 	}
 	message, err := wire.ParseCloseProducer(body)
-	if r, refusal := c.host.findReplica(message.Log); err == nil && refusal == nil {
+	if r, refusal := c.resolveLog(message.Log); err == nil && refusal == nil {
 		c.getLoop().addEvent(r, event{run: func(time.Time) { r.core.ReleaseProducer(message.Producer) }})
 	}
 	return err

@@ -84,7 +84,7 @@ func TestRequestIsResumedAtEveryByte(t *testing.T) {
 
 func TestConcurrentPipelinesStoreTheirOwnBytes(t *testing.T) {
 	n := startNode(t)
-	const clientCount, appendCount = 8, 3 * maxSessionRequests
+	const clientCount, appendCount = 8, 3 * wire.MaxLinkRequests
 	expected := make([][]byte, clientCount*appendCount)
 	var running sync.WaitGroup
 	for clientIndex := range clientCount {
@@ -180,8 +180,8 @@ func TestClientThatReadsNoReplyStopsOnlyItself(t *testing.T) {
 	sending.Go(func() { blocked.send(bytes.Repeat((&wire.Locate{}).AppendFrame(nil), requestCount)) })
 	require.WaitUntil(n.t, testTimeout, "the session is paused", func() bool {
 		pausedCount := n.countSessions(func(c *session) bool {
-			if c.requestCount > maxSessionRequests {
-				t.Errorf("requestCount is %d, expected at most %d", c.requestCount, maxSessionRequests)
+			if c.requestCount > wire.MaxLinkRequests {
+				t.Errorf("requestCount is %d, expected at most %d", c.requestCount, wire.MaxLinkRequests)
 			}
 			if len(c.replies) > 2*maxReplyBytes {
 				t.Errorf("the session holds %d bytes of replies, expected at most %d", len(c.replies), 2*maxReplyBytes)
@@ -280,7 +280,7 @@ func TestHeldLocatesShareOneAnswerAndDelayNoAppend(t *testing.T) {
 	client, term := n.connect(wire.ServiceClient), n.GetLocation().Term
 	held := (&wire.Locate{MinTerm: term + 1}).AppendFrame(nil)
 	startedAt := time.Now()
-	client.send(bytes.Repeat(held, 2*maxSessionRequests))
+	client.send(bytes.Repeat(held, 2*wire.MaxLinkRequests))
 	client.requireSaved([]byte("a"))
 	client.send(held) // In case the first ones have timed out.
 	require.NoError(t, client.CloseWrite())

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -19,14 +20,17 @@ const deliveryTimeout = 10 * time.Second
 
 const maxRequestBytes = 16 << 10
 
-// NewConnHandler returns the handler of wire.ServiceRead. findService returns a *wire.Error for an unknown log.
-func NewConnHandler(findService func(ids.LogID) (*Service, error)) func(context.Context, *transport.Conn) {
+// FindService returns the Service that answers client's request for log, or a *wire.Error.
+type FindService func(client *pki.Identity, log ids.LogID) (*Service, error)
+
+// NewConnHandler returns the handler of wire.ServiceRead.
+func NewConnHandler(findService FindService) func(context.Context, *transport.Conn) {
 	return func(ctx context.Context, conn *transport.Conn) { serveConn(ctx, conn, findService) }
 }
 
 // serveConn answers a connection's requests in turn. It keeps reading during
 // each, to notice when the client disconnects.
-func serveConn(ctx context.Context, conn *transport.Conn, findService func(ids.LogID) (*Service, error)) {
+func serveConn(ctx context.Context, conn *transport.Conn, findService FindService) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	requests := make(chan *wire.ReadRequest)
@@ -45,7 +49,7 @@ func serveConn(ctx context.Context, conn *transport.Conn, findService func(ids.L
 		}
 	}()
 	for request := range requests {
-		service, err := findService(request.Log)
+		service, err := findService(&conn.Peer, request.Log)
 		if err == nil {
 			err = service.read(ctx, *request, &frameSink{conn: conn}, true, false)
 		}

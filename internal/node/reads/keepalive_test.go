@@ -24,7 +24,7 @@ func (n *testNode) dialReadService() *transport.Conn {
 	server := &transport.Server{
 		Credentials: authority.IssueCredentials(pki.RoleNode, "node"), Cluster: authority.Cluster, Logger: slog.New(slog.DiscardHandler),
 		Services: map[wire.Service]func(context.Context, *transport.Conn){
-			wire.ServiceRead: NewConnHandler(func(ids.LogID) (*Service, error) { return n.Service, nil }),
+			wire.ServiceRead: NewConnHandler(func(*pki.Identity, ids.LogID) (*Service, error) { return n.Service, nil }),
 		},
 	}
 	served := make(chan error)

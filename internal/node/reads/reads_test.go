@@ -70,6 +70,8 @@ func openNode(t *testing.T) *testNode {
 	return n
 }
 
+func (*testNode) GetLifetime() context.Context { return context.Background() }
+
 func (n *testNode) GetReadView() *readview.View { return n.view.Load() }
 
 func (n *testNode) FetchRecords(context.Context, history.Forward, wire.ReadRequest, func(*wire.ReadData) error) error {

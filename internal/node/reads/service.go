@@ -46,6 +46,8 @@ type Replica interface {
 	// GetReadView returns the latest view, which must not be modified. A view that
 	// withdraws saved log is published before that log changes.
 	GetReadView() *readview.View
+	// GetLifetime returns a context that ends when the replica closes, and with it every read.
+	GetLifetime() context.Context
 	GetBounds(context.Context) (wire.Bounds, error)
 	// FetchRecords passes the answer of another member to handle, and nil for each keepalive, until that fails.
 	FetchRecords(ctx context.Context, forward history.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error
@@ -114,6 +116,19 @@ func (s *Service) Read(ctx context.Context, request wire.ReadRequest, sink wire.
 }
 
 func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink, isNative, isForwarded bool) error {
+	streamContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.replica.GetLifetime(), cancel)()
+	err := s.runStream(streamContext, request, sink, isNative, isForwarded)
+	// The replica of `default` closes only with its host, and released clients know no code for that.
+	isClosed := s.replica.GetLifetime().Err() != nil && s.log.GetID() != ids.DefaultLog
+	if err != nil && isClosed && !errors.Is(err, wire.ErrIncompleteMessage) {
+		return wire.NewError(wire.CodeNoReplica, "the node has closed its replica of the log with ID %d", s.log.GetID())
+	}
+	return err
+}
+
+func (s *Service) runStream(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink, isNative, isForwarded bool) error {
 	s.streamCount.Add(1)
 	defer s.streamCount.Add(-1)
 	s.metrics.StreamCount.Inc()

@@ -234,7 +234,8 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 	case wire.CodeDeposed:
 		answered.mayBeStored, isRetryable = true, true
 		p.lastUnsettledSequence = max(p.lastUnsettledSequence, answered.sequence)
-	case wire.CodeNotPrimary, wire.CodeUnavailable, wire.CodeOverloaded, wire.CodeDiskFull, wire.CodeRemoved, wire.CodeOutOfOrder:
+	case wire.CodeNotPrimary, wire.CodeUnavailable, wire.CodeOverloaded, wire.CodeDiskFull, wire.CodeRemoved, wire.CodeOutOfOrder,
+		wire.CodeNoReplica:
 		isRetryable = true
 	case wire.CodeExpired:
 		p.savedOffset = result.Offset // It is lower after an override that has appointed the same process again.

@@ -33,6 +33,31 @@ func (c *Cluster) LearnConfiguration(now time.Time, configuration *topology.View
 	c.learnLocation(now, new(wire.NewLocation(configuration)))
 }
 
+// LearnLocation is LearnConfiguration for a location that no Session's link has carried.
+func (c *Cluster) LearnLocation(now time.Time, location *wire.Location) {
+	c.learnLocation(now, location)
+}
+
+// HandleDeletion closes the Session, and the others of its log at their next events. It requires proof that the log is
+// deleted: a node's CodeLogDeleted, or a linearizable read of the witnesses that lacks the log and began after it was bound.
+func (s *Session) HandleDeletion() {
+	s.cluster.isDeleted.Store(true)
+	s.reconcile(s.driver.ReadClock())
+}
+
+// handleRefusal ends a link whose node does not serve the log. A log that has moved or was
+// deleted looks the same there, so the search goes on, and the witnesses are asked too.
+func (s *Session) handleRefusal(l *Link, now time.Time, refusal *wire.Error) {
+	if refusal.Code == wire.CodeLogDeleted {
+		s.HandleDeletion()
+		return
+	}
+	s.HandleLinkError(l, refusal, IsRejection(refusal))
+	if s.hasDemand() {
+		s.askWitness(now)
+	}
+}
+
 // MayBeAbandonedBy reports whether configuration has an override that v lacks, and no higher epoch with which to replace v.
 // It is also true of an override that v has abandoned, since the witnesses can be restored to it.
 func (v *View) MayBeAbandonedBy(configuration *topology.View) bool {
@@ -77,9 +102,9 @@ func (c *Cluster) HasLostContact() bool {
 	return c.answeredLinkCount.Load() == 0 && len(c.GetView().Members) > 0
 }
 
-// RestoreContact must follow the closing of a link that had answered, by any Session of the Cluster.
+// RestoreContact must follow the closing of a link that had answered, by any Session of any log.
 func (s *Session) RestoreContact() {
-	if s.cluster.HasLostContact() && s.contactQuery.element == nil {
+	if s.closeCause == nil && s.cluster.HasLostContact() && s.contactQuery.element == nil {
 		s.contactQuery = Query{Kind: QueryConnection, Done: func(wire.Bounds, error) {}}
 		s.StartQuery(&s.contactQuery)
 	}

@@ -13,9 +13,11 @@ import (
 // before it is replaced. It doubles whenever that does not help.
 const minSilenceTimeout = 5 * time.Second
 
-// Link is a connection to one data node. The Handle methods ignore a closed one.
+// Link is a Session's exchange with one data node. The Handle methods ignore a closed one,
+// and no other Link may be given the answers that it was owed.
 type Link struct {
 	Endpoint wire.Endpoint
+	Log      ids.LogID
 	// Connection belongs to the Driver.
 	Connection any
 
@@ -25,6 +27,7 @@ type Link struct {
 	isConnected bool
 	hasAnswered bool
 	isClosed    bool
+	hasExpired  bool
 	// locateTime is when the unanswered dial or Locate began, or zero.
 	locateTime time.Time
 	// unansweredCount includes the requests of canceled calls. While it is
@@ -40,12 +43,17 @@ type Link struct {
 // CountUnanswered returns the number of requests that the node has yet to answer.
 func (l *Link) CountUnanswered() int { return l.unansweredCount }
 
+// GetSilenceTime returns since when the node has sent nothing on l, if the Session has closed l for that.
+func (l *Link) GetSilenceTime() (since time.Time, hasExpired bool) {
+	return l.silenceTime, l.hasExpired
+}
+
 // openLink reports whether the limit on links allowed the dial.
 func (s *Session) openLink(endpoint wire.Endpoint, now time.Time, view *View) bool {
 	if !s.admitLink(endpoint, view) {
 		return false
 	}
-	l := &Link{Endpoint: endpoint, locateTime: now}
+	l := &Link{Endpoint: endpoint, Log: view.Log, locateTime: now}
 	s.links = append(s.links, l)
 	s.driver.OpenLink(l)
 	return true
@@ -63,7 +71,7 @@ func (s *Session) HandleConnected(l *Link) {
 	if !l.isClosed {
 		l.isConnected, l.silenceTime = true, s.driver.ReadClock()
 		s.armTimer(l.silenceTime.Add(s.search.silenceTimeout))
-		s.driver.SendMessage(l, &wire.Locate{})
+		s.driver.SendMessage(l, &wire.Locate{Log: l.Log})
 	}
 }
 
@@ -71,7 +79,13 @@ func (s *Session) HandleConnected(l *Link) {
 func (s *Session) HandleLocation(l *Link, location *wire.Location) {
 	now := s.driver.ReadClock()
 	s.cluster.learnLocation(now, location)
-	if l.isClosed || location.Term < l.term { // An answer can follow a newer announcement.
+	switch {
+	case l.isClosed || location.Log != l.Log:
+		return
+	case location.Refusal != nil:
+		s.handleRefusal(l, now, location.Refusal)
+		return
+	case location.Term < l.term: // An answer can follow a newer announcement.
 		return
 	}
 	if !l.hasAnswered {
@@ -116,7 +130,7 @@ func (s *Session) requestNextTerm(l *Link, now time.Time) {
 	if l.locateTime.IsZero() {
 		l.locateTime, l.silenceTime = now, now
 		s.armTimer(now.Add(s.search.silenceTimeout))
-		s.driver.SendMessage(l, &wire.Locate{MinTerm: l.term + 1})
+		s.driver.SendMessage(l, &wire.Locate{Log: l.Log, MinTerm: l.term + 1})
 	}
 }
 
@@ -126,7 +140,7 @@ func (s *Session) expireLinks(now time.Time) {
 	for _, l := range slices.Backward(s.links) { // Removing a link moves only those after it.
 		owesAnswer := l.isConnected && !l.locateTime.IsZero() || l == s.active && l.unansweredCount > 0
 		if timeout := s.search.silenceTimeout; owesAnswer && s.hasPassed(now, l.silenceTime.Add(timeout)) {
-			if l == s.active {
+			if l.hasExpired = true; l == s.active {
 				s.search.silenceTimeout *= 2
 			}
 			s.failLink(l, now, fmt.Errorf("no answer and no upload progress for %s", timeout), false)

@@ -112,7 +112,7 @@ func (s *Session) advanceQueries(now time.Time, view *View) {
 	if q.pending[QueryBounds].Len() > 0 && l.boundsQueryNumber == 0 && s.hasPassed(now, q.boundsRetryTime) {
 		l.boundsQueryNumber = q.lastNumber
 		l.expectAnswer(now)
-		s.driver.SendMessage(l, &wire.GetBounds{})
+		s.driver.SendMessage(l, &wire.GetBounds{Log: l.Log})
 	}
 }
 
@@ -136,8 +136,11 @@ func (s *Session) HandleBounds(l *Link, bounds wire.Bounds, refusal error) error
 	} else {
 		s.queries.boundsRetryTime = now.Add(redialBackoff.Min)
 	}
-	if l == s.active && HasCode(refusal, wire.CodeNotPrimary, wire.CodeRemoved) {
+	if l == s.active && HasCode(refusal, wire.CodeNotPrimary, wire.CodeRemoved, wire.CodeNoReplica) {
 		s.deactivateLink()
+	}
+	if HasCode(refusal, wire.CodeLogDeleted) {
+		s.HandleDeletion()
 	}
 	s.reconcile(now)
 	return nil

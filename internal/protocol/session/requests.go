@@ -27,6 +27,7 @@ func (s *Session) NextRequest(l *Link) (wire.Append, bool) {
 	}
 	request, ok := s.Producer.Next()
 	if ok {
+		request.Log = l.Log
 		l.expectAnswer(now)
 	}
 	return request, ok
@@ -38,11 +39,11 @@ func (l *Link) expectAnswer(now time.Time) {
 	}
 }
 
-// HandleKeepalive reports that the node is still receiving an append on l. The
-// sender cannot tell by itself: its socket's buffer hides megabytes.
-func (s *Session) HandleKeepalive(l *Link) {
+// HandleKeepalive reports that the node is still receiving an append on l, or unless isOwn on
+// a link that shares its connection. The sender cannot tell by itself: its socket's buffer hides megabytes.
+func (s *Session) HandleKeepalive(l *Link, isOwn bool) {
 	l.silenceTime = s.driver.ReadClock()
-	if l == s.active && s.Producer.GetLastRefusal() == nil {
+	if isOwn && l == s.active && s.Producer.GetLastRefusal() == nil {
 		s.driver.ReportUploadProgress()
 	}
 }
@@ -55,6 +56,10 @@ func (s *Session) HandleResult(l *Link, result wire.AppendResult) {
 		return
 	}
 	s.Producer.HandleResult(result)
+	if result.Code == wire.CodeLogDeleted {
+		s.HandleDeletion()
+		return
+	}
 	if result.Code == wire.CodeOK || result.Code == wire.CodeConflict || result.Code == wire.CodeDiverged || result.Code == wire.CodeTooLarge {
 		s.recordProgress(now)
 	}
@@ -62,7 +67,7 @@ func (s *Session) HandleResult(l *Link, result wire.AppendResult) {
 		return
 	}
 	cause := s.Producer.GetLastRefusal()
-	if HasCode(cause, wire.CodeNotPrimary, wire.CodeDeposed, wire.CodeRemoved) {
+	if HasCode(cause, wire.CodeNotPrimary, wire.CodeDeposed, wire.CodeRemoved, wire.CodeNoReplica) {
 		s.deactivateLink()
 		s.search.lastErr = cause
 	} else if cause != nil && !HasCode(cause, wire.CodeExpired) {

@@ -22,7 +22,11 @@ const (
 	rejectionGrace = 1500 * time.Millisecond
 )
 
-var redialBackoff = backoff.Policy{Min: 50 * time.Millisecond, Max: time.Second}
+var (
+	redialBackoff = backoff.Policy{Min: 50 * time.Millisecond, Max: time.Second}
+	// nonMemberBackoff is for a node that has no replica and is not expected to. It gets one only if the log moves.
+	nonMemberBackoff = backoff.Policy{Min: 500 * time.Millisecond, Max: 5 * time.Second}
+)
 
 // search is a Session's state for finding the primary and its successor.
 //
@@ -49,6 +53,8 @@ type search struct {
 type failure struct {
 	err         error
 	isRejection bool
+	// isNonMember is true if the node had no replica, and the view listed none there.
+	isNonMember bool
 	redialDelay time.Duration
 	redialTime  time.Time
 }
@@ -66,9 +72,17 @@ func (s *Session) recordFailure(name string, now time.Time, err error, isRejecti
 	if s.search.failures == nil {
 		s.search.failures = make(map[string]failure)
 	}
-	delay := redialBackoff.GetNextDelay(s.search.failures[name].redialDelay)
-	s.search.failures[name] = failure{err: err, isRejection: isRejection, redialDelay: delay, redialTime: now.Add(s.addJitter(delay))}
-	s.search.lastErr = err
+	policy, isNonMember := redialBackoff, HasCode(err, wire.CodeNoReplica) && !s.cluster.GetView().HasMember(name)
+	if isNonMember {
+		policy = nonMemberBackoff
+	}
+	delay := policy.GetNextDelay(s.search.failures[name].redialDelay)
+	s.search.failures[name] = failure{
+		err: err, isRejection: isRejection, isNonMember: isNonMember, redialDelay: delay, redialTime: now.Add(s.addJitter(delay)),
+	}
+	if !isNonMember || s.search.lastErr == nil { // The failure of a member explains the delay better.
+		s.search.lastErr = err
+	}
 }
 
 func (s *search) recordProgress(now time.Time) { s.progressTime, s.awaitsProgress = now, false }
@@ -130,7 +144,8 @@ func (s *Session) extendSearch(now time.Time, view *View, watcherCount int, isSt
 		switch {
 		case !isWatched(candidate):
 		case existing == nil:
-			if !s.hasPassed(now, s.search.failures[candidate.Name].redialTime) {
+			failed := s.search.failures[candidate.Name]
+			if hasJoined := failed.isNonMember && view.HasMember(candidate.Name); !hasJoined && !s.hasPassed(now, failed.redialTime) {
 				continue
 			}
 			if s.openLink(candidate, now, view) {

@@ -22,13 +22,13 @@ type Driver interface {
 	ReadClock() time.Time
 	// SetTimer replaces the time at which to call HandleTimer.
 	SetTimer(deadline time.Time)
-	// OpenLink dials link.Endpoint, within a timeout of its own. It leads to
-	// HandleConnected or HandleLinkError.
+	// OpenLink dials link.Endpoint, within a timeout of its own, unless it has a connection to share.
+	// It leads to HandleConnected or HandleLinkError.
 	OpenLink(link *Link)
 	SendMessage(link *Link, message wire.Message)
 	// CloseLink closes link, after it has sent lastMessage if that is not nil.
 	CloseLink(link *Link, lastMessage wire.Message)
-	// FetchConfiguration asks a witness. It leads to HandleConfiguration, unless it fails.
+	// FetchConfiguration asks a witness for the log's record. It leads to HandleConfiguration or HandleDeletion, unless it fails.
 	FetchConfiguration(witness wire.Endpoint)
 
 	// The Report methods are for metrics and logs; see client.Hooks.
@@ -81,9 +81,13 @@ func (s *Session) GetCloseCause() error { return s.closeCause }
 
 // Close fails every append and query with cause, and closes every link.
 func (s *Session) Close(cause error) {
+	if s.closeCause != nil {
+		return
+	}
 	s.closeCause = cause
 	if release, isReleasable := s.Producer.Close(cause); isReleasable {
 		// A release that is lost costs only space in the primary's checkpoints.
+		release.Log = s.active.Log
 		s.active.lastMessage = &release
 	}
 	s.queries.failAll(cause)
@@ -149,6 +153,10 @@ func (s *Session) reconcile(now time.Time) {
 		return
 	}
 	view := s.cluster.GetView()
+	if s.cluster.isDeleted.Load() {
+		s.Close(wire.NewError(wire.CodeLogDeleted, "log %q (ID %d) was deleted", s.cluster.name, view.Log))
+		return
+	}
 	if s.active != nil && (s.active.term < view.Term && s.active.Endpoint != view.Candidates[0] || view.hasAbandoned(s.active.forcedTerms)) {
 		s.deactivateLink()
 	}

@@ -84,7 +84,7 @@ func TestOnlySilenceCountsTowardATimeout(t *testing.T) {
 	link := f.sendAppend(t)
 	for range 100 {
 		f.advanceClock(minSilenceTimeout - time.Millisecond)
-		f.HandleKeepalive(link)
+		f.HandleKeepalive(link, true)
 	}
 	require.Equal(t, "dials during the upload", len(f.opened), 1)
 	f.advanceClock(minSilenceTimeout + redialBackoff.Max)

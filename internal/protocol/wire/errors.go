@@ -61,17 +61,23 @@ const (
 	CodeInternal
 	// CodeChecksumMismatch: the payload is not what the writer checksummed.
 	CodeChecksumMismatch
-	// CodeUnknownLog: the cluster has no log with the request's ID.
+	// CodeUnknownLog: the cluster has no log with the request's name or ID.
 	CodeUnknownLog
 	// CodeWrongKind: the log's kind does not admit this writer.
 	CodeWrongKind
+	// CodeNoReplica: the node has no open replica of the log, which may exist on other nodes.
+	CodeNoReplica
+	// CodeLogDeleted: the log with the request's ID was deleted.
+	CodeLogDeleted
+	// CodeWrongLog: the cursor belongs to another log.
+	CodeWrongLog
 )
 
 var codeNames = [...]string{
 	"ok", "deposed", "not_primary", "unavailable", "overloaded", "disk_full", "too_large", "conflict",
 	"out_of_order", "expired", "stale_sequence", "out_of_range", "released", "damaged", "lagging",
 	"diverged", "removed", "malformed", "forbidden", "wrong_cluster", "incompatible", "internal",
-	"checksum_mismatch", "unknown_log", "wrong_kind",
+	"checksum_mismatch", "unknown_log", "wrong_kind", "no_replica", "log_deleted", "wrong_log",
 }
 
 // String returns the code's name, as used in HTTP replies and metric labels.

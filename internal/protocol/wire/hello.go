@@ -19,7 +19,7 @@ const (
 	ServiceStripe Service = "stripe"
 	// ServiceHistory is dialed by a member that lacks log, and carries one Fetch.
 	ServiceHistory Service = "history"
-	// ServiceClient carries Append, Locate and GetBounds requests.
+	// ServiceClient carries Append, Locate and GetBounds requests, on the links of any logs; see LinkSelect.
 	ServiceClient Service = "client"
 	// ServiceRead carries a ReadRequest and its stream of ReadData, and after
 	// ReadEnd the next.

@@ -2,10 +2,11 @@ package wire
 
 import "github.com/epochlog/epochlog/internal/protocol/ids"
 
-// LinkSerial numbers the links of one connection from 0, in the order of their first frames.
+// LinkSerial numbers the links of one replication connection from 0, in the order of their first frames.
+// On a client connection it only has to differ between the links of one log.
 type LinkSerial uint64
 
-// LinkSelect names the link to which a replication connection's next frames in this direction
+// LinkSelect names the link to which the next frames of a replication or client connection in this direction
 // belong. Before the first one, that is the zero value.
 type LinkSelect struct {
 	Log    ids.LogID

@@ -11,7 +11,14 @@ import (
 // MaxLocateWait bounds how long a node holds a Locate.
 const MaxLocateWait = time.Second
 
-// Locate asks a data node who the primary is. The node answers as soon as it
+// A link of a client connection may have this many requests, or bytes of appends, without an answer.
+// At its next request the node stops reading the connection, which delays the other links too.
+const (
+	MaxLinkRequests = 8 * MaxUnresolvedAppends
+	MaxLinkBytes    = 8 << 20
+)
+
+// Locate asks a data node who the primary of its link's log is; see LinkSelect. The node answers as soon as it
 // knows a term of at least MinTerm, or after MaxLocateWait. A client whose
 // primary is silent waits in this way at the likely successor, so its
 // connection is already open when that node is appointed.
@@ -23,14 +30,19 @@ type Locate struct {
 // AppendFrame implements Message.
 func (l *Locate) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeLocate, l) }
 
-// Location answers every outstanding Locate of its connection. It is also sent
+// Location answers every outstanding Locate of its link. It is also sent
 // when the term, the first successor or the switchover target changes: by any
 // node that holds a Locate, and unasked by the old and the new primary. Every
 // node sends it unasked, within seconds, when a node or witness is added.
+//
+// A link hears only of its own log. A connection's first link, which is all that a released
+// client has, always hears of ids.DefaultLog, whose members are all of the cluster's nodes.
 type Location struct {
-	Log   ids.LogID `json:"log,omitempty"`
-	Epoch ids.Epoch `json:"epoch"`
-	Term  ids.Term  `json:"term"`
+	Log ids.LogID `json:"log,omitempty"`
+	// Refusal says why the node does not serve Log, such as CodeNoReplica. Only Log is set then.
+	Refusal *Error    `json:"refusal,omitempty"`
+	Epoch   ids.Epoch `json:"epoch"`
+	Term    ids.Term  `json:"term"`
 	// IsPrimary is true if the answering process leads Term.
 	IsPrimary bool `json:"is_primary,omitempty"`
 	// IsAbandoned is true if the witnesses follow an override that Term lacks. Only Term is set then.
