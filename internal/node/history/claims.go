@@ -40,8 +40,8 @@ func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 		return topology.Change{Kind: topology.KindDropHold, Name: s.Name, Reason: reason}, true
 	}
 	for _, s := range c.Standbys {
-		if s.Retiring && !c.Configuration.IsInCommitSet(s.ID) && p.MayLeave(c, s.Member, false) {
-			return topology.Change{Kind: topology.KindFinishRemoval, Name: s.Name}, true
+		if c.Configuration.IsRemovalDue(s.Member) && p.MayLeave(c, s.Member, false) {
+			return p.newRemoval(c, s.Member), true
 		}
 	}
 	if isReplaceable {
@@ -362,11 +362,19 @@ func (p *Planner) isExpected(c *Cluster, holder ids.MemberID) bool {
 	return s == nil || s.IsAttached || min(c.Now.Sub(s.AckedAt), c.Now.Sub(p.startedAt)) < holderTimeout
 }
 
-// MayLeave reports whether the removal of the retiring member may complete. With assumesSwap, a standby that is caught
-// up counts as having the saved end, since a swap of the commit set sees to that, and the copies need not be verified yet.
-func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool) bool {
-	var copies []topology.Copy
-	holderCount := 0
+// newRemoval returns the change that completes the removal of member.
+func (p *Planner) newRemoval(c *Cluster, member *topology.Member) topology.Change {
+	change := topology.Change{Kind: topology.KindFinishRemoval, Name: member.Name}
+	if member.HasUnrecordedLoss() {
+		copies, _ := p.describeCopies(c, member, false)
+		change.AllowHistoryLoss = true
+		change.Copies = c.Configuration.SelectEvidence(change, copies)
+	}
+	return change
+}
+
+// describeCopies returns the evidence for the removal of member, and the count of the members that stay and are expected to answer.
+func (p *Planner) describeCopies(c *Cluster, member *topology.Member, assumesSwap bool) (copies []topology.Copy, holderCount int) {
 	for index := range p.plan.Assignments {
 		holder := &p.plan.Assignments[index]
 		described, s := p.plan.DescribeCopy(holder, c.getEpoch()), c.findStandby(holder.Member)
@@ -387,6 +395,13 @@ func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool
 		}
 		copies = append(copies, described)
 	}
+	return copies, holderCount
+}
+
+// MayLeave reports whether the removal of the retiring member may complete. With assumesSwap, a standby that is caught
+// up counts as having the saved end, since a swap of the commit set sees to that, and the copies need not be verified yet.
+func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool) bool {
+	copies, holderCount := p.describeCopies(c, member, assumesSwap)
 	if mayLeave := c.Configuration.MayLeave(member, copies, holderCount); !mayLeave || assumesSwap {
 		return mayLeave
 	}

@@ -62,13 +62,12 @@ func (p *Planner) Place(defaultConfiguration *topology.Configuration, change top
 	return change, nil
 }
 
-// listCandidates returns the nodes that are not leaving, the best first. It omits those for which computeRank is negative.
+// listCandidates returns the nodes that are not leaving, the best first.
 func (p *Planner) listCandidates(log ids.LogID, computeRank func(*topology.Node) int) []candidate {
 	candidates := make([]candidate, 0, len(p.cluster.Nodes))
 	for index := range p.cluster.Nodes {
-		node := &p.cluster.Nodes[index]
-		if rank := computeRank(node); rank >= 0 && !node.IsLeaving {
-			candidates = append(candidates, candidate{node, rank, p.load.getWeight(node.Name), hashPair(log, node.Name)})
+		if node := &p.cluster.Nodes[index]; !node.IsLeaving {
+			candidates = append(candidates, candidate{node, computeRank(node), p.load.getWeight(node.Name), hashPair(log, node.Name)})
 		}
 	}
 	slices.SortFunc(candidates, func(left, right candidate) int {
@@ -120,6 +119,7 @@ func (p *Planner) countReplicas(request topology.Placement, policy topology.Poli
 // selectNodes returns the earliest of candidates that meet request, as far as they can.
 func (p *Planner) selectNodes(request topology.Placement, policy topology.Policy, candidates []candidate) []candidate {
 	counts, eligibleCount := p.countReplicas(request, policy)
+	spareCount := eligibleCount - policy.SyncStandbys - 1
 	isSelected, selected := make([]bool, len(candidates)), []candidate(nil)
 	selectWhere := func(isNeeded func(candidate) bool) {
 		for index, node := range candidates {
@@ -137,9 +137,10 @@ func (p *Planner) selectNodes(request topology.Placement, policy topology.Policy
 	selectWhere(func(node candidate) bool { return isNeededEligible(node) && counts[node.Site] > 0 })
 	selectWhere(func(node candidate) bool { return counts[node.Site] > 0 })
 	// Other sites make up for a site that has too few nodes. An operator's counts are exceeded only if they can no longer be met.
-	isShort := len(request.Replicas) == 0 || eligibleCount > 1 ||
-		slices.ContainsFunc(slices.Collect(maps.Values(counts)), func(count int) bool { return count > 0 })
-	selectWhere(func(node candidate) bool { return isNeededEligible(node) && isShort })
+	if len(request.Replicas) > 0 && slices.Max(slices.Collect(maps.Values(counts))) <= 0 {
+		eligibleCount -= spareCount
+	}
+	selectWhere(isNeededEligible)
 	return selected
 }
 

@@ -72,6 +72,7 @@ var logRules = map[Kind]rule[Configuration]{
 	KindSetArchiveSuspects:   {OriginPrimary, setArchiveSuspects},
 
 	KindFinishDrain:   {OriginWitness, finishDrain},
+	KindCancelMove:    {OriginWitness, cancelMove},
 	KindAdoptLogs:     {OriginWitness, keepRecord},
 	KindAbandonEpochs: {OriginWitness, keepRecord},
 }

@@ -116,6 +116,8 @@ const (
 	KindAbandonEpochs Kind = "abandon_epochs"
 	// KindFinishDrain lets the retiring member Name of ids.DefaultLog leave, because no other log names its node.
 	KindFinishDrain Kind = "finish_drain"
+	// KindCancelMove clears Replaces of member Name, because the placement now needs both members.
+	KindCancelMove Kind = "cancel_move"
 	// KindFinishRebalance clears Cluster.IsRebalancing.
 	KindFinishRebalance Kind = "finish_rebalance"
 	// KindPromoteWitness gives the learner Witness.ID a vote.

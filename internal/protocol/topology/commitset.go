@@ -35,7 +35,9 @@ func setCommitSet(c *Configuration, change Change) error {
 		}
 	}
 	c.CommitSet = slices.Clone(proposed)
-	c.completeRemovals(func(member Member) bool { return !slices.Contains(change.Retained, member.ID) })
+	c.completeRemovals(func(member Member) bool {
+		return !slices.Contains(change.Retained, member.ID) && !member.HasUnrecordedLoss()
+	})
 	return nil
 }
 

@@ -118,6 +118,8 @@ type Member struct {
 	// set and others have its log. MayLoseHistory is that request's AllowHistoryLoss.
 	Retiring       bool `json:"retiring,omitempty"`
 	MayLoseHistory bool `json:"may_lose_history,omitempty"`
+	// AwaitsGuard marks a retirement that began without evidence of the copies. The member's own window lasts until it leaves.
+	AwaitsGuard bool `json:"awaits_guard,omitempty"`
 	// IsDraining keeps a retiring member of ids.DefaultLog, and so its node, until no other log has a replica there.
 	IsDraining bool `json:"draining,omitempty"`
 	// Replaces names the member that leaves once this one is active.

@@ -96,7 +96,7 @@ func (c *Configuration) FindHistorySubject(change Change) (holder ids.MemberID, 
 		requested := c.Policy.Archive
 		isChanged := requested.SetValue(change.Key, change.Value) == nil && requested != c.Policy.Archive
 		return ArchiveHolder, isChanged && (c.Archive.ID != "" || len(c.Archive.Ancestors) > 0)
-	case member != nil && change.Kind == KindRemoveStandby:
+	case member != nil && (change.Kind == KindRemoveStandby || change.Kind == KindFinishRemoval && member.HasUnrecordedLoss()):
 		return member.ID, true
 	case member != nil && change.Kind == KindSetMember && change.Key == "history":
 		window, err := parseMemberHistory(change.Value)
@@ -182,23 +182,19 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 	default:
 		a.subject.Held = a.subject.Ranges
 	}
-	hasSuccessor := func(window *HistoryWindow) bool {
-		return slices.ContainsFunc(c.Members, func(other Member) bool {
-			return other.ID != subject && !other.Retiring && other.State != StateNeedsResync && c.keepsWindow(other.History, window)
-		})
-	}
 	if subject == ArchiveHolder {
-		a.hasSuccessor, a.hiddenEnd = hasSuccessor(new(c.Policy.Archive.GetWindow())), c.TrimOffset
+		a.hasSuccessor, a.hiddenEnd = c.isWindowKeptWithout(subject, new(c.Policy.Archive.GetWindow())), c.TrimOffset
 		if a.ownStart = (ids.Point{Offset: c.ForcedTrimOffset}); a.subject.Epoch == c.Epoch {
 			raisePoint(&a.ownStart, a.subject.OwnStart)
 		}
 	}
 	var window *HistoryWindow
-	if member := c.FindMember(subject); member != nil && member.History != nil && !member.Retiring { // The request to retire ended it.
+	// A request to retire that passed the guard ended it.
+	if member := c.FindMember(subject); member != nil && member.History != nil && (!member.Retiring || member.AwaitsGuard) {
 		if window, a.ownStart = member.History, (ids.Point{}); a.subject.Epoch == c.Epoch {
 			a.ownStart = a.subject.OwnStart
 		}
-		a.hasSuccessor = hasSuccessor(window)
+		a.hasSuccessor = c.HasWindowSuccessor(member)
 		if member.GetScope() == ScopeOwn && c.TrimOffset > c.ForcedTrimOffset {
 			a.hiddenEnd = c.TrimOffset
 		}
@@ -219,6 +215,17 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 		a.addHolder(c, entry, window)
 	}
 	return a
+}
+
+// HasWindowSuccessor reports whether a member that stays covers all of the own window of member, if that has one.
+func (c *Configuration) HasWindowSuccessor(member *Member) bool {
+	return c.isWindowKeptWithout(member.ID, member.History)
+}
+
+func (c *Configuration) isWindowKeptWithout(subject ids.MemberID, window *HistoryWindow) bool {
+	return slices.ContainsFunc(c.Members, func(other Member) bool {
+		return other.ID != subject && !other.Retiring && other.State != StateNeedsResync && c.keepsWindow(other.History, window)
+	})
 }
 
 // addHolder counts entry as a copy. window is the subject's own, or nil.
@@ -332,7 +339,7 @@ func (c *Configuration) SelectEvidence(change Change, copies []Copy) []Copy {
 func (c *Configuration) FindHistoryLoss(change Change) ids.RangeSet {
 	subject, isFound := c.FindHistorySubject(change)
 	member := c.FindMember(subject)
-	if !isFound || len(change.Copies) == 0 && (member == nil || member.History == nil) {
+	if !isFound || c.defersGuard(change) || len(change.Copies) == 0 && (member == nil || member.History == nil) {
 		return nil // Without any report, a change is a plan.
 	}
 	return c.findAssessedLoss(new(c.assessCopies(subject, change.Copies)), change)
@@ -357,7 +364,7 @@ func (c *Configuration) findAssessedLoss(a *assessment, change Change) ids.Range
 // waits for the policy's window to have its copies, as far as holderCount other members allow.
 func (c *Configuration) MayLeave(member *Member, copies []Copy, holderCount int) bool {
 	a := c.assessCopies(member.ID, copies)
-	if member.IsDraining || !member.MayLoseHistory && len(a.findLastCopies()) > 0 {
+	if !member.MayLoseHistory && len(a.findLastCopies()) > 0 {
 		return false
 	}
 	expectedCount := min(c.Policy.SyncStandbys+1, holderCount)

@@ -53,6 +53,8 @@ func summarizeChange(previous, current *View, change Change) string {
 		return "started to rebalance the logs"
 	case KindFinishRebalance:
 		return "finished the rebalance"
+	case KindCancelMove:
+		return fmt.Sprintf("kept both %s and %s", change.Name, previous.FindMemberByName(change.Name).Replaces)
 	case KindFinishDrain:
 		return "no other log has a replica on " + change.Name
 	case KindAddStandby:
@@ -121,6 +123,9 @@ func summarizeChange(previous, current *View, change Change) string {
 		}
 		return "no archived object awaits a check or a repair"
 	case KindFinishRemoval:
+		if change.AllowHistoryLoss {
+			return "completed the removal of " + change.Name
+		}
 		return "other members have the log of " + change.Name
 	case KindRecordLoss:
 		return "recorded the loss of " + FormatRanges(ListOffsetRanges(change.Lost))

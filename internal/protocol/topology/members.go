@@ -64,7 +64,8 @@ func removeStandby(c *Configuration, change Change) error {
 	if member.Retiring && (member.MayLoseHistory || !change.AllowHistoryLoss) {
 		return ErrAlreadyDone
 	}
-	if member.MayLoseHistory = change.AllowHistoryLoss; member.Retiring {
+	member.MayLoseHistory, member.AwaitsGuard = change.AllowHistoryLoss, c.defersGuard(change) && (member.AwaitsGuard || !member.Retiring)
+	if member.Retiring {
 		return nil
 	}
 	if member.ID == c.Primary().Member && c.Policy.SyncStandbys == 0 {
@@ -76,24 +77,31 @@ func removeStandby(c *Configuration, change Change) error {
 	// A member stays until the primary has had the other copies verified. A silent one need not, unless it has log that the commit set lacks.
 	subject := c.assessCopies(member.ID, change.Copies).subject
 	hasOlderLog := !c.keepsWindow(nil, member.History) || len(member.SelectFormerWindow(subject.Ranges)) > 0
-	// The witnesses move replicas without evidence, which does not show that the member is silent.
-	isSilent := subject.IsSilent && (c.Log == ids.DefaultLog || len(change.Copies) > 0)
-	id, mayLeave := member.ID, isSilent && (change.AllowHistoryLoss || !hasOlderLog)
+	id, mayLeave := member.ID, subject.IsSilent && !member.AwaitsGuard && (change.AllowHistoryLoss || !hasOlderLog)
 	member.Retiring, member.IsDraining = true, change.HasOtherLogs && c.Log == ids.DefaultLog
 	c.completeRemovals(func(member Member) bool { return member.ID == id && mayLeave })
 	return nil
 }
 
+// defersGuard reports whether change is a removal of a replica for which the primary applies the guard for last copies.
+// The witnesses move replicas in that way, because they have no evidence.
+func (c *Configuration) defersGuard(change Change) bool {
+	return change.Kind == KindRemoveStandby && c.Log != ids.DefaultLog && len(change.Copies) == 0
+}
+
+// HasUnrecordedLoss reports whether the change that completes the member's removal must carry the evidence of what that gives up.
+func (m *Member) HasUnrecordedLoss() bool { return m.AwaitsGuard && m.MayLoseHistory }
+
 func finishRemoval(c *Configuration, change Change) error {
-	if member := c.FindMemberByName(change.Name); member == nil || !c.isRemovalDue(member) {
+	if member := c.FindMemberByName(change.Name); member == nil || !c.IsRemovalDue(member) {
 		return Refuse("%.80q is not a retiring member outside the commit set", change.Name)
 	}
 	c.completeRemovals(func(member Member) bool { return member.Name == change.Name })
 	return nil
 }
 
-// isRemovalDue reports whether only the copies of its log can keep member from leaving.
-func (c *Configuration) isRemovalDue(member *Member) bool {
+// IsRemovalDue reports whether only the copies of its log can keep member from leaving.
+func (c *Configuration) IsRemovalDue(member *Member) bool {
 	return member.Retiring && !member.IsDraining && !c.IsInCommitSet(member.ID)
 }
 
@@ -247,7 +255,7 @@ func (c *View) insertMember(member Member, state State) (err error) {
 		member.History = &window
 	}
 	member.ID, member.State, member.Retiring, member.MayLoseHistory, member.ArchiveHold = ids.MemberID(c.allocateID()), state, false, false, nil
-	member.IsDraining, member.HoldNodeID = false, 0
+	member.AwaitsGuard, member.IsDraining, member.HoldNodeID = false, false, 0
 	c.Members = append(c.Members, member)
 	if c.Log == ids.DefaultLog {
 		c.updateNodes()
@@ -260,8 +268,8 @@ func (c *View) insertMember(member Member, state State) (err error) {
 func (c *Configuration) completeRemovals(mayLeave func(Member) bool) {
 	var remaining []Member
 	for _, member := range c.Members {
-		if c.isRemovalDue(&member) && mayLeave(member) {
-			member.Retiring, member.MayLoseHistory, member.Replaces = false, false, ""
+		if c.IsRemovalDue(&member) && mayLeave(member) {
+			member.Retiring, member.MayLoseHistory, member.AwaitsGuard, member.Replaces = false, false, false, ""
 			c.Tombstones = append(c.Tombstones, Tombstone{Member: member, Removed: c.Epoch + 1})
 		} else {
 			remaining = append(remaining, member)

@@ -182,6 +182,15 @@ func (c *Configuration) completeMoves() {
 	}
 }
 
+func cancelMove(c *Configuration, change Change) error {
+	member := c.FindMemberByName(change.Name)
+	if member == nil || member.Replaces == "" {
+		return Refuse("%.80q replaces no member", change.Name)
+	}
+	member.Replaces = ""
+	return nil
+}
+
 func requestRebalance(c *View, change Change) error {
 	if change.Value != "" && change.Value != CancelRebalance {
 		return Refuse("the value of a rebalance is %.64q; expected none or %s", change.Value, CancelRebalance)
@@ -221,6 +230,9 @@ func (c *View) describeReplica(requested Member) (Member, error) {
 		return requested, Refuse("%s already has a replica of log %s", node.Name, c.Name)
 	default:
 		requested.Site, requested.Address, requested.SyncEligible = node.Site, node.Address, node.SyncEligible
+		if c.FindMemberByName(requested.Replaces) == nil {
+			requested.Replaces = ""
+		}
 		return requested, nil
 	}
 }

@@ -104,11 +104,13 @@ func drawChange(t *rapid.T, current *View) Change {
 		return Process{Member: rapid.SampledFrom(current.Members).Draw(t, "member").ID, Boot: "new"}
 	})
 	change := Change{
-		Kind: rapid.SampledFrom(listKinds()).Draw(t, "kind"), Name: name,
-		Member:    Member{Name: name, Site: "east", Address: name + ":7400", SyncEligible: true},
+		Kind: rapid.SampledFrom(listKinds()).Draw(t, "kind"), Log: current.Log, Name: name,
+		HasOtherLogs: rapid.Bool().Draw(t, "hasOtherLogs"), AllowHistoryLoss: rapid.Bool().Draw(t, "allowHistoryLoss"),
+		Placement: rapid.SampledFrom([]Placement{{}, {IsAll: true}, {HomeSite: "east"}, {Replicas: map[string]int{"main": 3}}}).Draw(t, "placement"),
+		Member:    Member{Name: name, Site: "east", Address: name + ":7400", SyncEligible: true, Replaces: "main-3"},
 		Witness:   Witness{ID: rapid.SampledFrom(current.Witnesses).Draw(t, "witness").ID, Name: name, Site: "east", Address: name + ":7400"},
 		Key:       rapid.SampledFrom([]string{"sync_standbys", "sync_eligible", "history"}).Draw(t, "key"),
-		Value:     rapid.SampledFrom([]string{"0", "1", "2", "3", "7d"}).Draw(t, "value"),
+		Value:     rapid.SampledFrom([]string{"0", "1", "2", "3", "7d", "", CancelRebalance}).Draw(t, "value"),
 		Offset:    ids.Offset(rapid.IntRange(0, 5).Draw(t, "offset")),
 		Until:     rapid.SampledFrom([]time.Time{{}, {}, testTime.Add(time.Hour)}).Draw(t, "until"),
 		Successor: processes.Draw(t, "successor"), Revocation: Revocation{Name: name}, Evidence: &Evidence{},
@@ -121,15 +123,17 @@ func drawChange(t *rapid.T, current *View) Change {
 }
 
 func TestRandomChangesKeepTheInvariants(t *testing.T) {
-	first := newRunningConfiguration(t)
-	rapid.Check(t, func(t *rapid.T) {
-		current := first
-		for range 100 {
-			if next := applyAndCheck(t, current, drawChange(t, current)); next != nil {
-				current = next
+	for _, first := range []*View{newRunningConfiguration(t), newTestLog(t)} {
+		rapid.Check(t, func(t *rapid.T) {
+			current := first
+			for range 100 {
+				// A deletion ends all changes, so it is checked and dropped.
+				if next := applyAndCheck(t, current, drawChange(t, current)); next != nil && !next.IsDeleted {
+					current = next
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 func FuzzApply(f *testing.F) {
@@ -203,6 +207,18 @@ func evaluateInvariants(current, next *View, change Change) map[string]bool {
 		}),
 		"the commit set is active, and holds every retiring member": !slices.ContainsFunc(next.Members, func(member Member) bool {
 			return next.IsInCommitSet(member.ID) && member.State != StateActive
+		}),
+		"only `default` changes the cluster": current.Log == ids.DefaultLog || next.Equal(&current.Cluster),
+		"a log keeps its ID and name":        next.Log == current.Log && next.Name == current.Name,
+		"every member is a node": !slices.ContainsFunc(next.Members, func(member Member) bool {
+			node := next.FindNode(member.Name)
+			return node == nil || node.Site != member.Site || node.Address != member.Address
+		}),
+		"a member leaves only for a tombstone, and not while it drains": !slices.ContainsFunc(current.Members, func(member Member) bool {
+			return next.FindMemberByName(member.Name) == nil && (next.FindTombstone(member.Name) == nil || member.IsDraining)
+		}),
+		"a move names two members": !slices.ContainsFunc(next.Members, func(member Member) bool {
+			return member.Replaces != "" && (next.FindMemberByName(member.Replaces) == nil || member.Replaces == member.Name)
 		}),
 		"no member has a tombstone": !slices.ContainsFunc(next.Members, func(member Member) bool { return next.FindTombstone(member.Name) != nil }),
 	}
