@@ -39,7 +39,7 @@ The appended records are now a part of the reserve, like the ballast, and at mos
 
 | Rule | Test |
 |---|---|
-| A cluster epoch ends no proposal, because the witnesses decide that again. | `replication.TestOnlyAnEpochOfTheLogEndsAProposal`, `witness.TestProposalThatAClusterEpochHasVoidedIsDecidedAgain` |
+| A cluster epoch ends no proposal, because the witnesses decide that again. | `replication.TestOnlyAnEpochOfTheLogEndsAProposal`, `witness.TestProposalIsDecidedAgainUnderANewClusterEpoch` |
 | A batch is conditional on the cluster's epoch, and each transition on its log's. | `witness.TestBatchIsVoidInAnotherClusterEpoch`, `TestEachTransitionIsConditionalOnItsOwnLogsEpoch` |
 | A reopened replica is another process. | `replication.TestReopenedReplicaDoesNotResumeItsTerm`, `witness.TestPrimaryWhoseReplicaWasReopenedIsReplaced`, `node.TestEachOpeningOfAReplicaHasItsOwnIncarnation` |
 | The survey of `default` says nothing about another log's lost epochs. | `witness.TestNoOtherLogChangesWhileTheWitnessesMayLackEpochs` |

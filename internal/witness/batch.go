@@ -16,6 +16,7 @@ import (
 //  1. The whole batch is void unless the cluster's epoch is IfClusterEpoch. Otherwise a transition could undo a
 //     removal that has committed since it was decided, or rest on the votes of former witnesses.
 //  2. Each transition is void unless its log's epoch is that of its change. The others are not affected.
+//     That epoch is 0 for a log that does not exist yet. No transition takes the name of another log, or the ID of a deleted one.
 //  3. Cluster takes effect with the transition of ids.DefaultLog, and after all the others.
 type batch struct {
 	// IfClusterEpoch is 0 in an entry of a release with a single record, whose one epoch covered the cluster too.
@@ -64,9 +65,17 @@ func (b *batch) findTransition(log ids.LogID) *transition {
 
 // isApplicable reports whether next, a transition of proposed, would take effect now.
 func (s *state) isApplicable(proposed *batch, next *transition) bool {
-	log := s.Logs[next.Configuration.Log]
-	return (proposed.IfClusterEpoch == 0 || proposed.IfClusterEpoch == s.Cluster.ClusterEpoch) &&
-		log != nil && next.Entry.Change.IfEpoch == log.Configuration.Epoch
+	if proposed.IfClusterEpoch != 0 && proposed.IfClusterEpoch != s.Cluster.ClusterEpoch {
+		return false
+	}
+	record, ifEpoch := next.Configuration, next.Entry.Change.IfEpoch
+	if owner, isTaken := s.names[record.GetName()]; isTaken && owner != record.Log && !record.IsDeleted {
+		return false
+	}
+	if current := s.findConfiguration(record.Log); current != nil {
+		return ifEpoch == current.Epoch
+	}
+	return ifEpoch == 0 && s.deleted[record.Log] == nil
 }
 
 // applyBatch returns the transitions that took effect.
@@ -80,12 +89,16 @@ func (s *state) applyBatch(committed *batch) (applied []transition) {
 			s.observeDefaultTransition(&next)
 			cluster = cmp.Or(committed.Cluster, cluster)
 		}
-		s.Logs[next.Configuration.Log].applyTransition(&next)
+		if log := s.Logs[next.Configuration.Log]; log != nil && next.Configuration.AbandonsLogOf(log.Configuration) {
+			log.RecordedSaved = min(log.RecordedSaved, next.findAppointedEnd())
+		}
+		s.putLog(next.Configuration, next.Entry)
 		applied = append(applied, next)
 	}
 	if s.getDefaultLog().Configuration != previous {
 		s.Cluster = cluster
 		s.defaultView = s.findView(ids.DefaultLog)
+		s.dropFormerNodes()
 	}
 	return applied
 }

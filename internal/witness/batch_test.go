@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -21,8 +22,9 @@ var firstEpochs = wire.Epochs{7: 700, 8: 800}
 func (s *state) addLogs() {
 	for id, epoch := range firstEpochs {
 		configuration := s.defaultView.Configuration
-		configuration.Log, configuration.Epoch = id, epoch
-		s.Logs[id] = &logState{Configuration: &configuration}
+		configuration.Log, configuration.Name, configuration.Epoch = id, fmt.Sprint("log-", id), epoch
+		configuration.Placement.HomeSite = "main"
+		s.putLog(&configuration, topology.HistoryEntry{Epoch: epoch})
 	}
 }
 
@@ -72,7 +74,8 @@ func (s *state) applyCommand(t *testing.T, committed command) {
 func newClusterWithLogs(t *testing.T) (c *cluster, leader *host, defaultEpoch ids.Epoch) {
 	c = newHealthyCluster(t, 1)
 	for _, name := range c.witnesses {
-		c.hosts[name].core.replica.addLogs()
+		core := c.hosts[name].core
+		c.checkWitness(c.hosts[name], core.runEvent(c.now, core.replica.addLogs))
 	}
 	return c, c.hosts[c.findLeader()], c.newest.Epoch
 }
@@ -100,7 +103,7 @@ func TestEachTransitionIsConditionalOnItsOwnLogsEpoch(t *testing.T) {
 	s.applyCommand(t, command{Batch: s.newBatch(t, s.newProposal(7), s.newProposal(ids.DefaultLog))})
 	s.applyCommand(t, command{Batch: late})
 	require.Equal(t, "epochs", s.listEpochs(), wire.Epochs{ids.DefaultLog: epoch + 1, 7: 701, 8: 801})
-	require.Equal(t, "history lengths", []int{len(s.Logs[7].History), len(s.Logs[8].History)}, []int{1, 1})
+	require.Equal(t, "history lengths", []int{len(s.Logs[7].History), len(s.Logs[8].History)}, []int{2, 2})
 	require.Equal(t, "revocations of the void transition", len(s.Cluster.Revocations), 0)
 }
 
@@ -128,6 +131,7 @@ func TestSnapshotKeepsEachLogsState(t *testing.T) {
 	require.Equal(t, "snapshot", string(encodeJSON(decoded)), string(encodeJSON(s)))
 	require.Equal(t, "saved offsets", []ids.Offset{decoded.Logs[7].RecordedSaved, decoded.Logs[8].RecordedSaved}, []ids.Offset{70, 0})
 	require.Equal(t, "request IDs of log 7", slices.Collect(maps.Keys(decoded.Logs[7].requests)), []ids.RequestID{"request"})
+	require.Equal(t, "the logs of a node", decoded.listLogsOf("main-1"), []ids.LogID{ids.DefaultLog, 7, 8})
 }
 
 func TestProposalsOfSeveralLogsShareOneEntry(t *testing.T) {
@@ -151,7 +155,7 @@ func TestProposalsOfSeveralLogsShareOneEntry(t *testing.T) {
 }
 
 // This is why a primary must keep its proposal, and its wait set, through a new cluster epoch.
-func TestProposalThatAClusterEpochHasVoidedIsDecidedAgain(t *testing.T) {
+func TestProposalIsDecidedAgainUnderANewClusterEpoch(t *testing.T) {
 	t.Parallel()
 	c, leader, epoch := newClusterWithLogs(t)
 	s := leader.core.replica
@@ -159,9 +163,7 @@ func TestProposalThatAClusterEpochHasVoidedIsDecidedAgain(t *testing.T) {
 	c.checkWitness(leader, leader.core.runEvent(c.now, func() { leader.core.proposeChanges(newRevocation(s.state)) }))
 	c.sendFromNode("main-1", leader, proposal)
 	require.Equal(t, "count of entries", s.index-index, 2)
-	require.Equal(t, "epochs", s.listEpochs(), wire.Epochs{ids.DefaultLog: epoch + 1, 7: 700, 8: 800})
-	c.sendFromNode("main-1", leader, proposal)
-	require.Equal(t, "epochs after the repetition", s.listEpochs(), wire.Epochs{ids.DefaultLog: epoch + 1, 7: 701, 8: 800})
+	require.Equal(t, "epochs", s.listEpochs(), wire.Epochs{ids.DefaultLog: epoch + 1, 7: 701, 8: 800})
 }
 
 func TestPollIsAnsweredForEachLogByItself(t *testing.T) {
@@ -211,7 +213,7 @@ func TestPrimaryWhoseReplicaWasReopenedIsReplaced(t *testing.T) {
 func TestRequestForAnUnknownLogIsRefused(t *testing.T) {
 	t.Parallel()
 	_, err := newHealthyCluster(t, 1).submitRequest("w1", Request{Change: topology.Change{Kind: topology.KindTrim, Log: 7}})
-	require.Equal(t, "error", err, topology.Refuse("no log has ID 7"))
+	require.ErrorIs(t, err, ErrUnknownLog)
 }
 
 // Witnesses take their snapshots at different entries, and must still agree on whether a later batch is void.

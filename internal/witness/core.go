@@ -7,12 +7,11 @@
 //
 // # Logs
 //
-// One Raft group orders the cluster's record and those of all logs (state.go). One entry moves any number of logs to their
-// next epochs (batch.go), and the leader has at most one change of each log in flight (leader.go). Polls and primaries'
-// proposals are served for any log in the state (nodes.go).
+// One Raft group orders the cluster's record and those of all logs (state.go, catalog.go). One entry moves any number of logs to
+// their next epochs (batch.go), and the leader gathers the changes of all senders into such entries (proposals.go).
 //
-// The detector, the rounds, operators' requests, the pushing of new epochs and the recovery of lost epochs concern
-// ids.DefaultLog, through getConfiguration. That is the only log that a cluster has: no change creates another.
+// Nothing periodic costs more with more logs. The detector probes hosts (detector.go), and a host polls with digests (nodes.go).
+// Only a log whose primary is suspected has a round (failover.go), and rounds share their messages (outbox.go).
 package witness
 
 import (
@@ -26,6 +25,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
@@ -50,6 +50,8 @@ type CoreOptions struct {
 	Logger  *slog.Logger
 	// Send must not block or call the Core. It may lose the message.
 	Send func(wire.Endpoint, *wire.Control)
+	// OnTransition, if set, is told of each transition that Raft delivers in an entry, with the records after it. It must not call the Core.
+	OnTransition func(*topology.View, topology.HistoryEntry)
 }
 
 // Core is one witness. It is not safe for concurrent use. Its methods wait for
@@ -75,14 +77,21 @@ type Core struct {
 	authority     authority
 	endorsement   endorsement
 
-	// announced is the configuration that reactToConfiguration last handled.
-	announced *topology.View
-	detector  detector
-	heldVote  *heldVoteRequest
+	// followedState and followedView are the state and its view of ids.DefaultLog that reactToChanges last handled.
+	followedState *state
+	followedView  *topology.View
+	// load has the logs of followedState, and those that submissions have placed.
+	load     *placement.Load
+	detector detector
+	outbox   outbox
+	// heldVotes holds the latest request of another witness for each log.
+	heldVotes map[ids.LogID]heldVoteRequest
 	// relays holds the rounds of other witnesses for which this one probes members.
-	relays      map[wire.Nonce]*heldVoteRequest
+	relays      map[relayKey]heldVoteRequest
 	reads       []*read
 	submissions []*submission
+	// operatorRounds holds the rounds of submissions, by log.
+	operatorRounds map[ids.LogID][]*round
 	// storedEpochs holds the epoch on each member's disk, as of its last reply.
 	storedEpochs map[ids.MemberID]ids.Epoch
 	// checkingEpoch is true during the read that tests a data node's higher epoch.
@@ -94,7 +103,10 @@ type Core struct {
 // NewCore locks and reads the data directory. The witness takes part in the
 // group once the restart rule allows it.
 func NewCore(options CoreOptions, now time.Time) (*Core, error) {
-	c := &Core{options: options, logger: options.Logger, now: now, storedEpochs: map[ids.MemberID]ids.Epoch{}, relays: map[wire.Nonce]*heldVoteRequest{}}
+	c := &Core{
+		options: options, logger: options.Logger, now: now, storedEpochs: map[ids.MemberID]ids.Epoch{},
+		heldVotes: map[ids.LogID]heldVoteRequest{}, relays: map[relayKey]heldVoteRequest{},
+	}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
@@ -147,6 +159,7 @@ func (c *Core) Tick(now time.Time) error {
 		}
 		c.tickGroup()
 		c.tickDetector()
+		c.expireVoteRequests()
 		c.tickReads()
 		c.tickSubmissions()
 		if c.isLeader() {
@@ -162,10 +175,8 @@ func (c *Core) HandleRefused(now time.Time, endpoint wire.Endpoint, dialedAt tim
 			return
 		}
 		c.handleWitnessRefused(endpoint)
-		c.handlePrimaryRefused(endpoint, dialedAt)
-		for _, active := range c.listRounds() {
-			active.refused[endpoint.Name] = true
-		}
+		c.handleHostRefused(endpoint, dialedAt)
+		c.recordRoundRefusal(endpoint.Name)
 	})
 }
 
@@ -178,14 +189,8 @@ func (c *Core) GetConfiguration() *topology.View {
 	return c.getConfiguration()
 }
 
-// GetHistory returns the changes that this witness has applied, oldest first.
-// The caller must not modify the result.
-func (c *Core) GetHistory() []topology.HistoryEntry {
-	if c.replica == nil {
-		return nil
-	}
-	return slices.Clip(c.replica.getDefaultLog().History)
-}
+// GetHistory is GetLogHistory for ids.DefaultLog.
+func (c *Core) GetHistory() []topology.HistoryEntry { return c.GetLogHistory(ids.DefaultLog) }
 
 func (c *Core) getCluster() *topology.Cluster { return c.replica.Cluster }
 
@@ -199,6 +204,7 @@ func (c *Core) runEvent(now time.Time, handle func()) error {
 	}
 	c.now = now
 	handle()
+	c.flushOutbox()
 	for c.fatalError == nil {
 		if !c.hasReady() {
 			if c.runDecisions(); !c.hasReady() {
@@ -215,35 +221,81 @@ func (c *Core) runEvent(now time.Time, handle func()) error {
 func (c *Core) runDecisions() {
 	if c.group != nil {
 		c.reactToLeader()
-		c.reactToConfiguration()
+		c.reactToChanges()
 	}
 	c.completeReads()
 	c.batchReads()
 	c.advanceSubmissions()
 	if c.isLeader() {
+		c.reviewProposals()
 		c.advanceFailover()
+	}
+	c.flushOutbox()
+	if c.isLeader() {
+		c.flushProposals()
 	}
 }
 
-func (c *Core) reactToConfiguration() {
-	previous, current := c.announced, c.getConfiguration()
-	if previous == current {
+// reactToChanges handles the records that were applied since its last call. After a snapshot, that may be any of them.
+func (c *Core) reactToChanges() {
+	changes, previous, current := c.replica.takeChanges(), c.followedView, c.getConfiguration()
+	if c.followedState != c.replica.state {
+		changes = map[ids.LogID]*topology.Configuration{ids.DefaultLog: nil}
+		c.retargetDetector()
+		c.load = placement.NewLoad(c.replica.listConfigurations()...)
+	}
+	c.followedState, c.followedView = c.replica.state, current
+	if len(changes) == 0 {
 		return
 	}
-	c.announced = current
-	c.announceConfiguration(previous)
+	c.announceChanges(changes)
 	if self := current.FindWitnessByName(c.options.Self.Name); self != nil && self.ID != c.group.id {
 		c.beginRestart()
 		return
 	}
+	for _, log := range slices.Sorted(maps.Keys(changes)) {
+		c.reactToLog(log)
+	}
+	if previous != current {
+		c.reactToDefaultLog(previous)
+	}
+}
+
+func (c *Core) reactToLog(log ids.LogID) {
+	if current := c.replica.findConfiguration(log); current != nil {
+		c.load.SetLog(current)
+	} else {
+		c.load.RemoveLog(log)
+	}
+	c.retargetPrimary(log)
+	c.answerVoteRequest(log)
+	if c.leadership != nil {
+		c.endRound(log)
+	}
+}
+
+// reactToDefaultLog handles a new epoch of ids.DefaultLog, which may be one of the cluster too. previous may be nil.
+func (c *Core) reactToDefaultLog(previous *topology.View) {
+	current := c.getConfiguration()
+	isNewCluster := previous == nil || previous.ClusterEpoch != current.ClusterEpoch
 	c.group.addPeers(&current.Cluster)
 	maps.DeleteFunc(c.storedEpochs, func(id ids.MemberID, _ ids.Epoch) bool { return current.FindMember(id) == nil })
-	c.retargetDetector()
-	c.answerVoteRequest()
-	if c.leadership != nil {
-		c.leadership.beginEpoch()
-		// A barrier that commits while its witness is removed is never confirmed.
-		maps.DeleteFunc(c.leadership.barriers, func(name string, _ *barrier) bool { return current.FindWitnessByName(name) == nil })
+	if isNewCluster {
+		c.retargetHosts()
+		for log := range c.heldVotes {
+			c.answerVoteRequest(log)
+		}
+	}
+	if c.leadership == nil {
+		return
+	}
+	c.leadership.haltInFlight = false
+	// A barrier that commits while its witness is removed is never confirmed.
+	maps.DeleteFunc(c.leadership.barriers, func(name string, _ *barrier) bool { return current.FindWitnessByName(name) == nil })
+	if isNewCluster {
+		for log := range c.leadership.suspects {
+			c.endRound(log)
+		}
 	}
 }
 

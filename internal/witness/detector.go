@@ -2,6 +2,8 @@ package witness
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -9,174 +11,288 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// refusalsAsProof is how many refused connections in a row prove that the
-// primary's process is gone.
-const refusalsAsProof = 2
+const (
+	// refusalsAsProof is how many refused connections in a row prove that the primary's process is gone.
+	refusalsAsProof = 2
+	// unhealthyLifetime is for how long an unhealthy report counts while its host's list of unfit logs overflows.
+	unhealthyLifetime = time.Second
+)
 
 // ReasonUnhealthy is Status.PrimaryUnreachable for a primary that answers, and reports a fault of its disk.
 const ReasonUnhealthy = "its flushes do not complete, or its unsaved log is damaged"
 
-// detector is this witness's own assessment of the primary's process. It lasts
-// for one term, so no other change resets or trips it.
+const reasonReplaced = "another process answers at its address"
+
+// detector is this witness's own assessment of the primaries. It probes hosts (probe.go), so a tick costs nothing for a healthy log.
+// Only what happens after this witness has applied a term counts against that term, and no other change resets or trips it.
 type detector struct {
-	term    ids.Term
-	primary topology.Process
-	since   time.Time
-	// firstCount excludes replies to probes from before this term, which may
-	// come from an earlier process at the primary's address.
+	hosts     map[string]*hostMonitor
+	primaries map[ids.LogID]*primaryMonitor
+	// unrecorded holds the logs whose savedOffset may be above their RecordedSaved.
+	unrecorded map[ids.LogID]bool
+}
+
+// processMonitor judges one process, for the terms that it led before the monitor's first probe. It is merged
+// with an earlier one as soon as the process answers, so a healthy host has only one.
+type processMonitor struct {
+	host      *hostMonitor
+	boot      ids.BootID
+	primaries map[ids.LogID]*primaryMonitor
+	since     time.Time
+	// firstCount excludes replies to earlier probes, which may come from an earlier process at the address.
 	firstCount uint64
-	timeout    time.Duration
 
 	// silence is for how long probes have gone unanswered while this witness ran.
 	silence      time.Duration
-	awaiting     bool
-	probedAt     time.Time
+	isProbed     bool
+	isAwaiting   bool
 	refusalCount int
-	unhealthy    bool
-	replaced     bool
-	wasSuspected bool
+	isReplaced   bool
 	hasReplied   bool
-
-	savedOffset ids.Offset
-	// isSaving is true if the latest reply raised savedOffset.
-	isSaving   bool
-	timedCount uint64
-	timedAt    time.Time
-	roundTrip  time.Duration
+	wasSuspected bool
 }
 
-// getUnreachableReason returns why the primary is unreachable, or "" if it is reachable.
-func (d *detector) getUnreachableReason() string {
+// primaryMonitor judges the replica that leads one term of a log, by its reports.
+type primaryMonitor struct {
+	log        ids.LogID
+	term       ids.Term
+	primary    topology.Process
+	process    *processMonitor
+	since      time.Time
+	firstCount uint64
+
+	// fault is reasonReplaced, ReasonUnhealthy or "", as of reportedAt.
+	fault      string
+	reportedAt time.Time
+
+	savedOffset ids.Offset
+	savedAt     time.Time
+}
+
+func (p *processMonitor) getUnreachableReason(timeout time.Duration) string {
 	switch {
-	case d.primary.Boot == "":
+	case p.boot == "":
 		return "no primary has been appointed"
-	case d.replaced:
-		return "another process answers at its address"
-	case d.refusalCount >= refusalsAsProof:
+	case p.isReplaced:
+		return reasonReplaced
+	case p.refusalCount >= refusalsAsProof:
 		return "its address refuses connections"
-	case d.unhealthy:
-		return ReasonUnhealthy
-	case d.silence >= d.timeout:
-		return fmt.Sprintf("no reply for %v", d.timeout)
+	case p.silence >= timeout:
+		return fmt.Sprintf("no reply for %v", timeout)
 	default:
 		return ""
 	}
 }
 
-func (c *Core) getPrimaryMember() *topology.Member {
-	return c.getConfiguration().FindMember(c.getConfiguration().Primary().Member)
+// getUnreachableReason returns why the primary of log is unreachable, or "" if it is reachable.
+func (c *Core) getUnreachableReason(log ids.LogID) string {
+	monitor := c.detector.primaries[log]
+	if monitor == nil {
+		return ""
+	}
+	if reason := monitor.process.getUnreachableReason(c.getCluster().FailureTimeout); reason != "" {
+		return reason
+	}
+	return monitor.fault
 }
 
-// getPrimaryRoundTrip returns 0 unless the primary is reachable.
+// hasPrimaryReplied reports whether the primary's process has answered in its term, and is still reachable.
+func (c *Core) hasPrimaryReplied(log ids.LogID) bool {
+	monitor := c.detector.primaries[log]
+	return monitor != nil && monitor.process.hasReplied && c.getUnreachableReason(log) == ""
+}
+
+func getPrimaryMember(configuration *topology.Configuration) *topology.Member {
+	return configuration.FindMember(configuration.Primary().Member)
+}
+
+// getPrimaryRoundTrip concerns the primary of ids.DefaultLog, and returns 0 unless that is reachable.
 func (c *Core) getPrimaryRoundTrip() time.Duration {
-	if c.detector.getUnreachableReason() != "" {
+	if !c.hasPrimaryReplied(ids.DefaultLog) {
 		return 0
 	}
-	return c.detector.roundTrip
+	return c.detector.primaries[ids.DefaultLog].process.host.roundTrip
 }
 
+// retargetDetector compares the detector with every log, after the state was replaced.
 func (c *Core) retargetDetector() {
-	current := c.getConfiguration()
-	if c.detector.term != current.Term || c.detector.primary != current.Primary() {
-		c.detector = detector{term: current.Term, primary: current.Primary(), since: c.now, firstCount: c.nonceCount + 1}
+	if c.detector.hosts == nil {
+		c.detector = detector{map[string]*hostMonitor{}, map[ids.LogID]*primaryMonitor{}, map[ids.LogID]bool{}}
 	}
-	c.detector.timeout = current.FailureTimeout
+	for _, log := range slices.Concat(slices.Collect(maps.Keys(c.detector.primaries)), slices.Sorted(maps.Keys(c.replica.Logs))) {
+		c.retargetPrimary(log)
+	}
+	c.retargetHosts()
 }
 
-// GetDetectorDelay reports whether the caller should call TickDetector before the
-// next tick, and after what delay. That is so if the primary's silence reaches the
-// failure timeout by then. Silence counts from the first unanswered probe, so a
-// primary that has writers is also probed between ticks.
-func (c *Core) GetDetectorDelay() (delay time.Duration, isBeforeTick bool) {
-	if c.detector.isSaving && c.detector.silence == 0 {
-		return TickInterval / 2, true
-	}
-	delay = c.detector.timeout - c.detector.silence
-	return delay, delay > 0 && delay < TickInterval
-}
-
-// TickDetector is Tick for the failure detector alone.
-func (c *Core) TickDetector(now time.Time) error {
-	return c.runEvent(now, func() {
-		if c.group != nil {
-			c.tickDetector()
+// retargetPrimary follows a change of log, which may have been deleted.
+func (c *Core) retargetPrimary(log ids.LogID) {
+	d, current := &c.detector, c.replica.findConfiguration(log)
+	if monitor := d.primaries[log]; monitor != nil {
+		if current != nil && monitor.term == current.Term && monitor.primary == current.Primary() {
+			return
 		}
+		process := monitor.process
+		delete(d.primaries, log)
+		delete(d.unrecorded, log)
+		delete(process.primaries, log)
+		delete(process.host.faulty, log)
+		if len(process.primaries) == 0 {
+			process.host.processes = slices.DeleteFunc(process.host.processes, func(other *processMonitor) bool { return other == process })
+		}
+	}
+	if current == nil {
+		return
+	}
+	process := c.selectProcessMonitor(c.selectHost(getMemberEndpoint(getPrimaryMember(current))), current.Primary().Boot)
+	monitor := &primaryMonitor{
+		log: log, term: current.Term, primary: current.Primary(), process: process, since: c.now, firstCount: c.nonceCount + 1,
+	}
+	d.primaries[log], process.primaries[log] = monitor, monitor
+}
+
+// selectProcessMonitor returns a monitor of boot that has observed nothing yet. Without a boot ID there is nothing to observe.
+func (c *Core) selectProcessMonitor(host *hostMonitor, boot ids.BootID) *processMonitor {
+	for _, process := range host.processes {
+		if process.boot == boot && (boot == "" || !process.isProbed && process.refusalCount == 0 && !process.isReplaced && !process.hasReplied) {
+			process.since, process.firstCount = c.now, c.nonceCount+1
+			return process
+		}
+	}
+	process := &processMonitor{host: host, boot: boot, primaries: map[ids.LogID]*primaryMonitor{}, since: c.now, firstCount: c.nonceCount + 1}
+	host.processes = append(host.processes, process)
+	return process
+}
+
+// judgeRefusal ignores a dial from before a term, when the appointed process may not have started yet.
+func (c *Core) judgeRefusal(host *hostMonitor, dialedAt time.Time) {
+	for _, process := range host.processes {
+		if !dialedAt.Before(process.since) {
+			process.refusalCount++
+		}
+	}
+	c.publishSuspicions(host, false)
+}
+
+// judgeProcesses evaluates the process alone. A new primary that does not know its appointment yet is reachable.
+func (c *Core) judgeProcesses(host *hostMonitor, reply *wire.ProbeReply) {
+	var earliest *processMonitor
+	host.processes = slices.DeleteFunc(host.processes, func(process *processMonitor) (isMerged bool) {
+		if reply.Nonce.Count < process.firstCount || process.isReplaced {
+			return false
+		}
+		if process.boot != reply.Boot {
+			process.isReplaced = true
+			return false
+		}
+		process.hasReplied, process.silence, process.isAwaiting, process.refusalCount = true, 0, false, 0
+		c.reviewVerdict(process)
+		if earliest == nil {
+			earliest = process
+			return false
+		}
+		for log, monitor := range process.primaries {
+			monitor.process, earliest.primaries[log] = earliest, monitor
+		}
+		return true
 	})
 }
 
-func (c *Core) tickDetector() {
-	if c.getCluster().FindWitness(c.group.id) == nil {
-		return
-	}
-	d := &c.detector
-	if d.awaiting {
-		// A longer gap means that this witness was suspended, not the primary.
-		d.silence += min(c.now.Sub(d.probedAt), 2*TickInterval)
-	}
-	nonce := c.newNonce()
-	d.awaiting, d.probedAt = true, c.now
-	if d.timedCount == 0 || c.hasElapsed(d.timedAt, d.timeout) {
-		d.timedCount, d.timedAt = nonce.Count, c.now
-	}
-	canCommit := d.silence < suspicionTimeout && c.findLeader() != nil && c.replica.Halt == nil
-	c.options.Send(getMemberEndpoint(c.getPrimaryMember()), newProbe(nonce, canCommit))
-	c.publishSuspicion(true)
-}
-
-// handlePrimaryRefused ignores a dial from before this term, when the appointed process
-// may not have started yet.
-func (c *Core) handlePrimaryRefused(endpoint wire.Endpoint, dialedAt time.Time) {
-	if endpoint == getMemberEndpoint(c.getPrimaryMember()) && !dialedAt.Before(c.detector.since) {
-		c.detector.refusalCount++
-		c.publishSuspicion(false)
-	}
-}
-
-// handlePrimaryReply evaluates the process alone. A new primary that does not know
-// its appointment yet is reachable.
-func (c *Core) handlePrimaryReply(nonce wire.Nonce, report topology.Report) {
-	d := &c.detector
-	if nonce.Count < d.firstCount {
-		return
-	}
-	if !report.Process.IsSameOpening(d.primary) {
-		d.replaced = true
-	} else {
-		d.hasReplied = true
-		d.silence, d.awaiting, d.refusalCount, d.unhealthy = 0, false, 0, !report.Healthy
-		if report.Epoch >= ids.Epoch(d.term) {
-			d.isSaving = report.Saved.Offset > d.savedOffset
-			d.savedOffset = max(d.savedOffset, report.Saved.Offset)
-		}
-		if nonce.Count == d.timedCount {
-			d.recordRoundTrip(c.now.Sub(d.timedAt))
+// judgeReplicas evaluates the reports of the primaries on host, and the absence of the faulty ones from its list of unfit logs.
+func (c *Core) judgeReplicas(host *hostMonitor, reply *wire.ProbeReply) {
+	for _, monitor := range host.faulty {
+		isFit := !reply.HasMoreUnfitLogs || c.hasElapsed(monitor.reportedAt, unhealthyLifetime)
+		if isFit && reply.Boot == monitor.primary.Boot && !slices.Contains(reply.UnfitLogs, monitor.log) && reply.FindReport(monitor.log) == nil {
+			c.setFault(monitor, "")
 		}
 	}
-	c.publishSuspicion(false)
+	for _, reported := range reply.Reports {
+		monitor, report := c.detector.primaries[reported.Log], &reported.Report
+		if monitor == nil || monitor.process.host != host || reply.Nonce.Count < monitor.firstCount || reply.Boot != monitor.primary.Boot {
+			continue
+		}
+		monitor.reportedAt = c.now
+		switch {
+		case !report.Process.IsSameOpening(monitor.primary):
+			c.setFault(monitor, reasonReplaced)
+			continue
+		case !report.Healthy:
+			c.setFault(monitor, ReasonUnhealthy)
+		default:
+			c.setFault(monitor, "")
+		}
+		if report.Epoch >= ids.Epoch(monitor.term) {
+			c.raiseSavedOffset(monitor, report.Saved.Offset)
+		}
+	}
 }
 
-// recordRoundTrip follows a lower sample at once and a higher one slowly, since
-// queueing only ever adds to the distance.
-func (d *detector) recordRoundTrip(sample time.Duration) {
-	if sample = max(sample, 1); d.roundTrip == 0 || sample < d.roundTrip {
-		d.roundTrip = sample
+// setFault never clears reasonReplaced: the opening that was appointed cannot return.
+func (c *Core) setFault(monitor *primaryMonitor, fault string) {
+	if monitor.fault == fault || monitor.fault == reasonReplaced {
+		return
+	}
+	host := monitor.process.host
+	monitor.fault = fault
+	c.logger.Info("the primary's reachability changed", "log", c.replica.findConfiguration(monitor.log).GetName(),
+		"primary", host.endpoint.Name, "reachable", fault == "", "reason", fault)
+	if fault == "" {
+		delete(host.faulty, monitor.log)
 	} else {
-		d.roundTrip += min(sample-d.roundTrip, d.roundTrip) / 16
+		host.faulty[monitor.log], host.hasNewSuspicion = monitor, true
 	}
-	d.timedCount = 0
+	c.reconsiderVote(monitor.log)
 }
 
-// publishSuspicion tells the leader of a new suspicion, or of a lasting one if
-// repeat is true.
-func (c *Core) publishSuspicion(repeat bool) {
-	reason := c.detector.getUnreachableReason()
-	isSuspected := reason != ""
-	changed := isSuspected != c.detector.wasSuspected
-	if c.detector.wasSuspected = isSuspected; changed {
-		c.logger.Info("the primary's reachability changed", "primary", c.getPrimaryMember().Name, "reachable", !isSuspected, "reason", reason)
-		c.answerVoteRequest()
+func (c *Core) raiseSavedOffset(monitor *primaryMonitor, offset ids.Offset) {
+	if offset > monitor.savedOffset {
+		monitor.savedOffset, monitor.savedAt, monitor.process.host.isSaving = offset, c.now, true
+		c.detector.unrecorded[monitor.log] = true
 	}
-	if isSuspected && (changed || repeat) {
-		c.sendToLeader(message{Suspicion: &c.detector.term})
+}
+
+// reviewVerdict follows any change of what process has observed.
+func (c *Core) reviewVerdict(process *processMonitor) {
+	reason := process.getUnreachableReason(c.getCluster().FailureTimeout)
+	if process.wasSuspected == (reason != "") {
+		return
 	}
+	process.wasSuspected = reason != ""
+	process.host.hasNewSuspicion = process.host.hasNewSuspicion || process.wasSuspected
+	c.logger.Info("the primary's reachability changed", "primary", process.host.endpoint.Name,
+		"reachable", reason == "", "reason", reason, "log_count", len(process.primaries))
+	for log := range process.primaries {
+		c.reconsiderVote(log)
+	}
+}
+
+// publishSuspicions tells the leader of a new suspicion on host, or of a lasting one if isRepeated is true.
+func (c *Core) publishSuspicions(host *hostMonitor, isRepeated bool) {
+	var boots []ids.BootID
+	for _, process := range host.processes {
+		if c.reviewVerdict(process); process.wasSuspected && !slices.Contains(boots, process.boot) {
+			boots = append(boots, process.boot)
+		}
+	}
+	isDue := host.hasNewSuspicion || isRepeated
+	host.hasNewSuspicion = false
+	if !isDue || len(boots) == 0 && len(host.faulty) == 0 {
+		return
+	}
+	published := &suspicion{Node: host.endpoint.Name, Boots: boots}
+	if len(host.faulty) <= wire.MaxUnfitLogs {
+		published.Logs = slices.Sorted(maps.Keys(host.faulty))
+	} else {
+		published.Boots = append(published.Boots, host.boot)
+	}
+	c.sendToLeader(message{Suspicion: published})
+}
+
+func (c *Core) isAnyPrimarySuspected() bool {
+	for _, host := range c.detector.hosts {
+		if len(host.faulty) > 0 || slices.ContainsFunc(host.processes, func(process *processMonitor) bool { return process.wasSuspected }) {
+			return true
+		}
+	}
+	return false
 }

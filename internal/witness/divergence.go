@@ -51,7 +51,7 @@ func (s *state) divergesFrom(other *appliedSummary) bool {
 		return !topology.IncludesForcedTerm(other.ForcedTerms, own.ForcedTerm)
 	}
 	index, hasEpoch := slices.BinarySearchFunc(s.getDefaultLog().History, other.Epoch, func(entry topology.HistoryEntry, epoch ids.Epoch) int { return cmp.Compare(entry.Epoch, epoch) })
-	return !hasEpoch && index > 0 || !own.IncludesForcedTerm(slices.Max(other.ForcedTerms))
+	return !hasEpoch && index > 0 && other.Epoch > s.getDefaultLog().EvictedEpoch || !own.IncludesForcedTerm(slices.Max(other.ForcedTerms))
 }
 
 // conflictsWithApplied reports an append of a current leader whose log lacks the last applied entry.

@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -40,13 +41,11 @@ func (c *Core) resetElectionTimer(minimumTicks int) {
 
 func (c *Core) isInPrimarySite(id ids.WitnessID) bool {
 	witness := c.getCluster().FindWitness(id)
-	return witness != nil && witness.Site == c.getPrimaryMember().Site
+	return witness != nil && witness.Site == getPrimaryMember(&c.getConfiguration().Configuration).Site
 }
 
 func (c *Core) tickGroup() {
-	if c.detector.getUnreachableReason() == "" {
-		c.recordFailure(c.compactLog())
-	}
+	c.recordFailure(c.compactLog())
 	if c.isLeader() {
 		c.group.node.Tick()
 		return
@@ -112,8 +111,8 @@ func (c *Core) reactToLeader() {
 	timer.failureCount = 0
 	c.logger.Info("the witnesses have a leader", "leader", c.findLeader().endpoint.Name, "raft_term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
-		c.leadership = &leadership{proposed: map[ids.LogID]epochPair{}, since: c.now, barriers: map[string]*barrier{}}
-		c.announceConfiguration(nil)
+		c.leadership = newLeadership(c.now)
+		c.announceChanges(map[ids.LogID]*topology.Configuration{ids.DefaultLog: nil})
 	}
 	c.requestReadIndex()
 }

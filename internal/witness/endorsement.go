@@ -34,10 +34,15 @@ func (c *Core) prepareGroupKey(change *topology.Change) ed25519.PrivateKey {
 }
 
 func (c *Core) sendAnnounce(to wire.Endpoint, nonce wire.Nonce, views ...*topology.View) {
+	announce := wire.NewAnnounce(views...)
+	announce.Nonce = nonce
+	c.sendEndorsed(to, announce)
+}
+
+func (c *Core) sendEndorsed(to wire.Endpoint, announce *wire.Announce) {
 	if c.replica != nil && len(c.replica.GroupKey) == ed25519.PrivateKeySize && !bytes.Equal(c.replica.GroupKey, c.endorsement.key) {
 		c.endorsement = endorsement{c.replica.GroupKey, ed25519.Sign(c.replica.GroupKey, []byte(c.options.Self.Name))}
 	}
-	announce := wire.NewAnnounce(views...)
-	announce.Nonce, announce.Endorsement = nonce, c.endorsement.signature
+	announce.Endorsement = c.endorsement.signature
 	c.options.Send(to, &wire.Control{Announce: announce})
 }

@@ -3,6 +3,8 @@ package witness
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -15,6 +17,8 @@ const (
 	// successorTimeout is how long a silent standby keeps its rank in the order
 	// of succession. Clients wait at the first one.
 	successorTimeout = 100 * time.Millisecond
+	// maxRounds bounds the logs whose reports the leader collects at one time.
+	maxRounds = 1024
 )
 
 // blocker is something that the cluster waits for, and the command that would end the wait.
@@ -23,60 +27,185 @@ type blocker struct {
 	command     string
 }
 
-func (c *Core) handleSuspicion(term ids.Term) {
-	if c.isLeader() && term == c.getConfiguration().Term {
-		c.leadership.suspectedAt, c.leadership.suspectedTerm = c.now, term
+// suspect is a log whose primary some witness finds unreachable.
+type suspect struct {
+	term        ids.Term
+	suspectedAt time.Time
+	// round is nil while the log waits for its turn. triedAt is when its last turn in these epochs began, or zero.
+	round   *round
+	triedAt time.Time
+	// blocker is why the last complete round appointed nobody.
+	blocker blocker
+}
+
+func (c *Core) handleSuspicion(received *suspicion) {
+	host := c.detector.hosts[received.Node]
+	if !c.isLeader() || host == nil {
+		return
+	}
+	for _, process := range host.processes {
+		if slices.Contains(received.Boots, process.boot) {
+			for _, monitor := range process.primaries {
+				c.suspectPrimary(monitor)
+			}
+		}
+	}
+	for _, log := range received.Logs {
+		if monitor := c.detector.primaries[log]; monitor != nil && monitor.process.host == host {
+			c.suspectPrimary(monitor)
+		}
 	}
 }
 
-func (c *Core) isPrimarySuspected() bool {
-	return c.leadership.suspectedTerm == c.getConfiguration().Term && !c.hasElapsed(c.leadership.suspectedAt, suspicionTimeout)
+func (c *Core) suspectPrimary(monitor *primaryMonitor) {
+	leading := c.leadership
+	if leading.suspects[monitor.log] == nil {
+		leading.suspects[monitor.log], leading.mayStartRounds = &suspect{term: monitor.term}, true
+	}
+	leading.suspects[monitor.log].suspectedAt = c.now
 }
 
-// mustYieldToRound gives each epoch's round a head start on operators. Their
-// changes end the round, so a stream of them could put off a failover forever.
+// endRound follows a new epoch of log or of the cluster.
+func (c *Core) endRound(log ids.LogID) {
+	suspected := c.leadership.suspects[log]
+	if suspected == nil {
+		return
+	}
+	c.leadership.mayStartRounds = true
+	if current := c.replica.findConfiguration(log); current == nil || current.Term != suspected.term {
+		delete(c.leadership.suspects, log)
+	} else {
+		*suspected = suspect{term: suspected.term, suspectedAt: suspected.suspectedAt}
+	}
+}
+
+func (c *Core) markRoundChanged(log ids.LogID) {
+	if c.leadership != nil && c.leadership.suspects[log] != nil {
+		c.leadership.changedRounds[log] = true
+	}
+}
+
+// mustYieldToRound gives each epoch's round a head start on operators. Their changes end the round, so a stream
+// of them could put off a failover forever. A change of the cluster ends the rounds of all logs.
 func (c *Core) mustYieldToRound(change topology.Change) bool {
-	active := c.leadership.round
-	return change.Kind.GetOrigin() == topology.OriginOperator && !change.Kind.IsOverride() && c.isPrimarySuspected() &&
-		(active == nil || !c.isRoundComplete(active))
+	if change.Kind.GetOrigin() != topology.OriginOperator || change.Kind.IsOverride() {
+		return false
+	}
+	isUndecided := func(suspected *suspect) bool {
+		if !c.isRoundCurrent(suspected.round) {
+			return suspected.triedAt.IsZero()
+		}
+		return !c.isRoundComplete(suspected.round)
+	}
+	if change.IsClusterWide() {
+		for _, suspected := range c.leadership.suspects {
+			if suspected.round != nil && !c.hasElapsed(suspected.round.firstSince, roundTimeout) && isUndecided(suspected) &&
+				len(c.leadership.suspects) <= maxRounds {
+				return true
+			}
+		}
+	}
+	suspected := c.leadership.suspects[change.Log]
+	return suspected != nil && c.replica.Halt == nil && isUndecided(suspected)
 }
 
-// advanceFailover keeps a round going while any witness suspects the primary,
+func (c *Core) tickFailover() {
+	leading := c.leadership
+	for log, suspected := range leading.suspects {
+		switch active := suspected.round; {
+		case c.hasElapsed(suspected.suspectedAt, suspicionTimeout) || c.replica.Halt != nil:
+			delete(leading.suspects, log)
+		case active == nil:
+			leading.mayStartRounds = true
+		default:
+			// A round that has lasted has no timeout left, and is evaluated only as often as it asks.
+			if c.tickRound(active); active.idleTicks == 0 || !c.hasElapsed(suspected.triedAt, 2*roundTimeout) {
+				leading.changedRounds[log] = true
+			}
+		}
+	}
+}
+
+// startRounds gives waiting logs their turns: first those that have had none, the latest to save a record leading.
+// Half of the rounds are reserved for them, so logs that stay blocked delay no new failover.
+func (c *Core) startRounds() {
+	leading := c.leadership
+	var waiting, blocked []ids.LogID
+	for log, suspected := range leading.suspects {
+		if suspected.round == nil {
+			waiting = append(waiting, log)
+		} else if c.hasElapsed(suspected.triedAt, 2*roundTimeout) {
+			blocked = append(blocked, log)
+		}
+	}
+	roundCount := len(leading.suspects) - len(waiting)
+	if len(waiting) > 0 && len(leading.suspects) > maxRounds/2 {
+		for _, log := range blocked {
+			leading.suspects[log].round = nil
+		}
+		roundCount -= len(blocked)
+	}
+	slices.SortFunc(waiting, func(left, right ids.LogID) int {
+		return cmp.Or(leading.suspects[left].triedAt.Compare(leading.suspects[right].triedAt),
+			c.detector.primaries[right].savedAt.Compare(c.detector.primaries[left].savedAt), cmp.Compare(left, right))
+	})
+	for _, log := range waiting {
+		suspected := leading.suspects[log]
+		if roundCount >= maxRounds || roundCount >= maxRounds/2 && !suspected.triedAt.IsZero() {
+			return
+		}
+		if c.canProposeChange(log) && c.replica.Halt == nil {
+			suspected.round, suspected.triedAt, leading.changedRounds[log] = c.renewRound(log, nil), c.now, true
+			roundCount++
+		}
+	}
+}
+
+// advanceFailover keeps a round going for each log whose primary any witness suspects,
 // and proposes an appointment as soon as its evidence supports one.
 func (c *Core) advanceFailover() {
 	leading := c.leadership
-	if !c.isPrimarySuspected() || c.replica.Halt != nil {
-		leading.round, leading.blocker = nil, blocker{}
+	if c.replica.term != c.group.term {
 		return
 	}
-	if !c.canProposeChange(ids.DefaultLog) {
-		return
+	if leading.mayStartRounds {
+		leading.mayStartRounds = false
+		c.startRounds()
 	}
-	leading.round = c.renewRound(leading.round)
-	found := c.attemptAppointment(leading.round)
-	if c.hasElapsed(leading.round.since, roundTimeout) && found != leading.blocker {
-		if leading.blocker = found; found.description != "" {
-			c.logger.Warn("cannot appoint a primary", "reason", found.description, "command", found.command)
+	for _, log := range slices.Sorted(maps.Keys(leading.changedRounds)) {
+		delete(leading.changedRounds, log)
+		suspected := leading.suspects[log]
+		if suspected == nil || suspected.round == nil || !c.canProposeChange(log) || c.replica.Halt != nil {
+			continue
+		}
+		suspected.round = c.renewRound(log, suspected.round)
+		found := c.attemptAppointment(suspected.round)
+		if !c.hasElapsed(suspected.round.since, roundTimeout) || found == suspected.blocker {
+			continue
+		}
+		if suspected.blocker = found; found.description != "" {
+			c.logger.Warn("cannot appoint a primary", "log", c.replica.findConfiguration(log).GetName(),
+				"reason", found.description, "command", found.command)
 		}
 	}
 }
 
 func (c *Core) attemptAppointment(active *round) blocker {
-	current, evidence := c.getConfiguration(), c.collectEvidence(active)
+	current, evidence := c.replica.findView(active.log), c.collectEvidence(active)
 	if current.CountVotes(evidence.Votes) < current.GetMajority() {
 		return blocker{}
 	}
 	if current.IsFailoverPaused(c.now) {
 		until := current.FailoverPausedUntil.Format(time.RFC3339)
-		description := fmt.Sprintf("primary %s is unreachable, but failover is paused until %s", c.getPrimaryMember().Name, until)
+		description := fmt.Sprintf("primary %s is unreachable, but failover is paused until %s", getPrimaryMember(&current.Configuration).Name, until)
 		if c.mustAwaitPrimary(topology.KindPauseFailover) {
 			return blocker{description, commandTrustDisks}
 		}
 		return blocker{description, commandResumeFailover}
 	}
-	change := c.newOwnChange(topology.KindFailover)
+	change := c.newLogChange(topology.KindFailover, active.log)
 	if change.Evidence = evidence; current.Term != 0 {
-		change.Reason = c.getPrimaryMember().Name + " is unreachable: " + evidence.Votes[0].Reason
+		change.Reason = getPrimaryMember(&current.Configuration).Name + " is unreachable: " + evidence.Votes[0].Reason
 	}
 	successor, isDecided := c.chooseSuccessor(active)
 	if !isDecided {
@@ -93,7 +222,7 @@ func (c *Core) attemptAppointment(active *round) blocker {
 // and is fit to lead, or the zero Process if there is none. One that is
 // no longer sync_eligible comes last, and hands over as soon as it can.
 func (c *Core) chooseSuccessor(active *round) (successor topology.Process, isDecided bool) {
-	current := c.getConfiguration()
+	current := c.replica.findConfiguration(active.log)
 	for _, process := range current.CommitSet[1:] {
 		name := current.FindMember(process.Member).Name
 		report, hasReported := active.reports[name]
@@ -101,7 +230,7 @@ func (c *Core) chooseSuccessor(active *round) (successor topology.Process, isDec
 		case process.Boot == "":
 		case !hasReported && !active.refused[name] && !c.hasElapsed(active.since, successorTimeout):
 			return topology.Process{}, false
-		case report.Process == process && report.CanLead() && report.End.Offset >= c.replica.getDefaultLog().RecordedSaved:
+		case report.Process == process && report.CanLead() && report.End.Offset >= c.replica.Logs[active.log].RecordedSaved:
 			if current.FindMember(process.Member).SyncEligible {
 				return process, true
 			}
@@ -114,7 +243,7 @@ func (c *Core) chooseSuccessor(active *round) (successor topology.Process, isDec
 // attemptRecovery compares the disks of the whole commit set. It first gives the
 // other members time to report the saved offsets that they know.
 func (c *Core) attemptRecovery(active *round, change topology.Change) blocker {
-	current := c.getConfiguration()
+	current := c.replica.findConfiguration(active.log)
 	c.widenRound(active)
 	change.Kind = topology.KindRecover
 	if _, err := current.ChooseBestLog(change.Kind, change.Evidence); err != nil {

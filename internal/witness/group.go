@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// minSnapshotEntries is the least number of entries between two snapshots.
+	// Between two snapshots are at least minSnapshotEntries entries, or minSnapshotBytes.
 	minSnapshotEntries = 512
+	minSnapshotBytes   = 16 << 20
 	// retainedEntries stay in memory after a snapshot, for followers that lag.
 	retainedEntries = 64
 	// maxAppendBytes keeps Raft's appends below the size from which the mesh sends one message at a time.
@@ -36,6 +37,8 @@ type group struct {
 	leader, term  uint64
 	election      electionTimer
 	snapshotIndex uint64
+	// entryBytes is the size of the entries that were applied since then.
+	entryBytes int
 	// leaderSeenAt is the last tick with a leader, or else when this witness joined.
 	leaderSeenAt  time.Time
 	pendingVoters *pendingVoters
@@ -230,7 +233,7 @@ func (c *Core) installSnapshot(whole *image) error {
 	if err != nil {
 		return err
 	}
-	c.replica.state, c.group.snapshotIndex = installed, installed.index
+	c.replica.state, c.group.snapshotIndex, c.group.entryBytes = installed, installed.index, 0
 	return errors.Join(c.storage.replaceImage(whole), c.replica.log.ApplySnapshot(whole.Snapshot), c.replica.log.Append(whole.Entries))
 }
 
@@ -240,13 +243,16 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
+	c.group.entryBytes += len(entry.GetData())
 	if next := applied.Batch.findTransition(ids.DefaultLog); next != nil {
 		current := c.getConfiguration()
 		c.applyRaftChanges(diffWitnesses(&previous.Cluster, &current.Cluster)...) // Those of pendingVoters have no second effect.
 		c.group.pendingVoters = nil
 		c.group.addPeers(&current.Cluster)
-		c.logger.Info("committed a configuration", "epoch", current.Epoch, "term", current.Term, "change", next.Entry.Summary)
-		c.markSubmissionsCommitted(previous, next.Entry)
+	}
+	if applied.Batch != nil {
+		c.reportTransitions(applied.Batch.Transitions)
+		c.markSubmissionsCommitted(applied.Batch.Transitions)
 	}
 	if applied.Barrier != nil && c.isLeader() {
 		c.confirmBarrier(*applied.Barrier, entry.GetTerm())
@@ -287,13 +293,36 @@ func diffWitnesses(previous, current *topology.Cluster) []*raftpb.ConfChangeSing
 	return changes
 }
 
-// compactLog takes a snapshot if one is due. The interval grows with the
-// history, so the cost for each entry stays constant.
+// reportTransitions logs only the first few of a large batch. The histories have the rest.
+func (c *Core) reportTransitions(transitions []transition) {
+	const maxLineCount = 8
+	if observe := c.options.OnTransition; observe != nil {
+		for _, next := range transitions {
+			observe(topology.NewView(c.getCluster(), next.Configuration), next.Entry)
+		}
+	}
+	for _, next := range transitions[:min(len(transitions), maxLineCount)] {
+		current := next.Configuration
+		c.logger.Info("committed a configuration", "log", current.GetName(), "epoch", current.Epoch, "term", current.Term, "change", next.Entry.Summary)
+	}
+	if len(transitions) > maxLineCount {
+		c.logger.Info("committed configurations of further logs", "log_count", len(transitions)-maxLineCount)
+	}
+}
+
+// compactLog takes a snapshot if one is due. The interval grows with the state, so the cost for each entry stays constant.
+// A snapshot delays every other event, so it waits during a failover, unless the Raft log has grown far beyond that interval.
 func (c *Core) compactLog() error {
-	index := c.replica.index
-	if index-c.group.snapshotIndex < uint64(max(minSnapshotEntries, len(c.replica.getDefaultLog().History)/4)) {
+	index, dueBytes := c.replica.index, c.replica.snapshotBytes/2
+	entryCount := index - c.group.snapshotIndex
+	isDue := func(factor int) bool {
+		return entryCount > retainedEntries && c.group.entryBytes >= factor*dueBytes &&
+			(entryCount >= uint64(factor)*minSnapshotEntries || c.group.entryBytes >= factor*minSnapshotBytes)
+	}
+	if !isDue(1) || c.isAnyPrimarySuspected() && !isDue(4) {
 		return nil
 	}
+	c.group.entryBytes = 0
 	whole := c.replica.exportImage()
 	c.group.snapshotIndex = index
 	_, err := c.replica.log.CreateSnapshot(index, whole.Snapshot.Metadata.ConfState, whole.Snapshot.Data)

@@ -59,7 +59,7 @@ func (c *Core) recordNodeConfiguration(received *topology.View) {
 	if received == nil || !c.replica.lacksEpoch(halt{Epoch: received.Epoch, LacksAdoption: !received.IsAdoption}) {
 		return
 	}
-	for _, active := range c.listRounds() {
+	for _, active := range c.listRounds(ids.DefaultLog) {
 		if c.replica.Halt != nil && (active.nodeConfiguration == nil || received.Epoch > active.nodeConfiguration.Epoch) {
 			active.nodeConfiguration = received
 		}

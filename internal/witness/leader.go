@@ -1,10 +1,11 @@
 package witness
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -13,6 +14,8 @@ import (
 
 const (
 	savedOffsetInterval = time.Second
+	// maxSavedOffsetsPerEntry keeps that entry within maxEntryBytes.
+	maxSavedOffsetsPerEntry = 1536
 	// activePeerTimeout is how recently a witness must have answered to be
 	// promoted or made leader.
 	activePeerTimeout = 300 * time.Millisecond
@@ -25,42 +28,27 @@ const (
 // leadership is what the leader keeps for one Raft term.
 type leadership struct {
 	since time.Time
-	// proposed holds the epochs against which each log's latest change was proposed. That is in flight until
-	// either of them ends, and any other change that was computed against both is bound to fail.
-	proposed map[ids.LogID]epochPair
+	proposals
 	// haltInFlight is true from the proposal of a halt until the halt ends.
 	haltInFlight bool
 	barriers     map[string]*barrier
 	recordedAt   time.Time
-	// trimsDeferredUntil keeps an application's trims from ending every epoch in which another change is prepared.
-	trimsDeferredUntil time.Time
+	// trimsDeferredUntil keeps an application's trims from ending every epoch of a log in which another change is prepared.
+	trimsDeferredUntil map[ids.LogID]time.Time
 	// epochSurvey is set while the witnesses may lack epochs, and are not halted.
 	epochSurvey *epochSurvey
 
-	round *round
-	// suspectedAt is when a witness last suspected the primary of suspectedTerm.
-	suspectedAt   time.Time
-	suspectedTerm ids.Term
-	// blocker is why the last complete round appointed nobody.
-	blocker blocker
+	suspects map[ids.LogID]*suspect
+	// changedRounds holds the suspects whose rounds must be evaluated again.
+	changedRounds  map[ids.LogID]bool
+	mayStartRounds bool
 }
 
-type epochPair struct {
-	cluster ids.ClusterEpoch
-	log     ids.Epoch
-}
-
-func (c *Core) getEpochPair(log ids.LogID) epochPair {
-	return epochPair{c.getCluster().ClusterEpoch, c.replica.Logs[log].Configuration.Epoch}
-}
-
-func (c *Core) isInFlight(log ids.LogID) bool {
-	return c.leadership.proposed[log] == c.getEpochPair(log)
-}
-
-func (l *leadership) beginEpoch() {
-	l.haltInFlight = false
-	l.round, l.blocker = nil, blocker{}
+func newLeadership(now time.Time) *leadership {
+	return &leadership{
+		since: now, barriers: map[string]*barrier{}, trimsDeferredUntil: map[ids.LogID]time.Time{},
+		suspects: map[ids.LogID]*suspect{}, changedRounds: map[ids.LogID]bool{},
+	}
 }
 
 // canProposeChange reports whether the applied record of log is its last one in the Raft log.
@@ -69,50 +57,15 @@ func (c *Core) canProposeChange(log ids.LogID) bool {
 		!c.isAwaitingEpochSurvey() && !c.replica.NeedsRestoreID
 }
 
-// proposeChanges proposes, in one entry, the changes for which that is possible now. Every caller tries
-// again until the log's epoch ends, so a batch that a new cluster epoch has voided is decided again.
-func (c *Core) proposeChanges(changes ...topology.Change) {
-	if !c.isLeader() {
-		return
-	}
-	proposal, cluster := &batch{IfClusterEpoch: c.getCluster().ClusterEpoch}, c.getCluster()
-	for _, change := range changes {
-		current := c.replica.findView(change.Log)
-		if current == nil || change.IfEpoch != current.Epoch || !c.isChangeDue(change) {
-			continue
-		}
-		next, decided := c.decideTransition(current, change)
-		if next == nil {
-			continue
-		}
-		proposal.Transitions = append(proposal.Transitions, decided)
-		c.leadership.proposed[change.Log] = c.getEpochPair(change.Log)
-		if next.ClusterEpoch != current.ClusterEpoch {
-			proposal.Cluster, cluster = &next.Cluster, &next.Cluster
-		}
-	}
-	if len(proposal.Transitions) == 0 {
-		return
-	}
-	if c.proposeBatch(proposal, diffWitnesses(c.getCluster(), cluster)) != nil {
-		for _, refused := range proposal.Transitions {
-			delete(c.leadership.proposed, refused.Configuration.Log)
-		}
-	}
-	if proposal.findTransition(ids.DefaultLog) != nil {
-		c.leadership.trimsDeferredUntil = time.Time{}
-	}
-}
-
 // isChangeDue reports whether nothing makes change wait.
 func (c *Core) isChangeDue(change topology.Change) bool {
 	isHalted := c.replica.Halt != nil || c.leadership.haltInFlight
 	switch {
 	case !c.canProposeChange(change.Log) || isHalted != (change.Kind == topology.KindAdopt):
 		return false
-	case change.Log != ids.DefaultLog: // The survey, which lets a change skip the lost epochs, covers no other log.
-		return !c.replica.MayLackEpochs
-	case change.Kind == topology.KindTrim && c.now.Before(c.leadership.trimsDeferredUntil):
+	case change.Log != ids.DefaultLog && c.replica.MayLackEpochs: // The survey of lost epochs covers no other log.
+		return false
+	case change.Kind == topology.KindTrim && c.now.Before(c.leadership.trimsDeferredUntil[change.Log]):
 		return false
 	default:
 		return !c.mustYieldToRound(change) && !c.mustAwaitPrimary(change.Kind)
@@ -120,12 +73,13 @@ func (c *Core) isChangeDue(change topology.Change) bool {
 }
 
 // decideTransition returns the records that follow current, or nil if this leader must not propose change.
+// current is nil for a log that does not exist.
 func (c *Core) decideTransition(current *topology.View, change topology.Change) (*topology.View, transition) {
 	if c.canSkipEpochs(change.Kind) {
 		change.Unreported = c.listUnreportedMembers()
 	}
 	groupKey := c.prepareGroupKey(&change)
-	next, err := applyChange(current, change)
+	next, err := c.applyChange(current, &change)
 	if err != nil {
 		c.logger.Debug("refused a change", "log", change.Log, "kind", change.Kind, "actor", change.Actor, "reason", err)
 		return nil, transition{}
@@ -139,23 +93,20 @@ func (c *Core) decideTransition(current *topology.View, change topology.Change) 
 	return next, transition{Configuration: &next.Configuration, Entry: topology.NewHistoryEntry(current, next, change), GroupKey: groupKey}
 }
 
-func (c *Core) proposeBatch(proposal *batch, members []*raftpb.ConfChangeSingle) error {
-	data := encodeJSON(command{Batch: proposal})
-	if len(members) > 0 {
-		return c.group.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: members, Context: data})
-	}
-	return c.group.node.Propose(data)
-}
-
-func (c *Core) deferTrims(duration time.Duration) {
-	if c.isLeader() {
-		c.leadership.trimsDeferredUntil = c.now.Add(max(min(duration, maxTrimDeferral), c.leadership.trimsDeferredUntil.Sub(c.now)))
+func (c *Core) deferTrims(log ids.LogID, duration time.Duration) {
+	if until := c.now.Add(min(duration, maxTrimDeferral)); c.isLeader() && until.After(c.leadership.trimsDeferredUntil[log]) {
+		c.leadership.trimsDeferredUntil[log] = until
 	}
 }
 
-// newOwnChange returns a change that this witness originates.
+// newOwnChange returns a change of ids.DefaultLog that this witness originates.
 func (c *Core) newOwnChange(kind topology.Kind) topology.Change {
-	return topology.Change{Kind: kind, IfEpoch: c.getConfiguration().Epoch, Actor: c.options.Self.Name, Time: c.now.UTC()}
+	return c.newLogChange(kind, ids.DefaultLog)
+}
+
+// newLogChange returns a change that this witness originates. log must exist.
+func (c *Core) newLogChange(kind topology.Kind, log ids.LogID) topology.Change {
+	return topology.Change{Kind: kind, Log: log, IfEpoch: c.replica.findConfiguration(log).Epoch, Actor: c.options.Self.Name, Time: c.now.UTC()}
 }
 
 // proposeCommand reports whether Raft accepted the entry, which it does not
@@ -165,11 +116,11 @@ func (c *Core) proposeCommand(proposed command) bool {
 }
 
 func (c *Core) tickLeadership() {
-	if c.leadership.round != nil {
-		c.tickRound(c.leadership.round)
-	}
+	c.tickFailover()
+	maps.DeleteFunc(c.leadership.trimsDeferredUntil, func(_ ids.LogID, until time.Time) bool { return c.now.After(until) })
 	c.expireSnapshots()
-	c.recordSavedOffset()
+	c.recordSavedOffsets()
+	c.proposeAcknowledgements()
 	c.proposeRestoreID()
 	c.advanceEpochSurvey()
 	c.promoteLearner()
@@ -177,12 +128,22 @@ func (c *Core) tickLeadership() {
 	c.moveLeadershipToPrimary()
 }
 
-// recordSavedOffset writes nothing while the saved offset stands still.
-func (c *Core) recordSavedOffset() {
-	offset := c.detector.savedOffset
-	if offset > c.replica.getDefaultLog().RecordedSaved && c.hasElapsed(c.leadership.recordedAt, savedOffsetInterval) {
+// recordSavedOffsets writes one entry for all logs, and nothing while their saved offsets stand still.
+func (c *Core) recordSavedOffsets() {
+	if !c.hasElapsed(c.leadership.recordedAt, savedOffsetInterval) {
+		return
+	}
+	var offsets []savedOffset
+	for _, log := range slices.Sorted(maps.Keys(c.detector.unrecorded)) {
+		if monitor := c.detector.primaries[log]; monitor.savedOffset > c.replica.Logs[log].RecordedSaved {
+			offsets = append(offsets, savedOffset{Log: log, Term: monitor.term, Offset: monitor.savedOffset})
+		} else {
+			delete(c.detector.unrecorded, log)
+		}
+	}
+	for part := range slices.Chunk(offsets, maxSavedOffsetsPerEntry) {
 		c.leadership.recordedAt = c.now
-		c.proposeCommand(command{SavedOffsets: []savedOffset{{Log: ids.DefaultLog, Term: c.detector.term, Offset: offset}}})
+		c.proposeCommand(command{SavedOffsets: part})
 	}
 }
 
@@ -217,8 +178,9 @@ func (c *Core) promoteLearner() {
 // block writes while they wait.
 func (c *Core) moveLeadershipToPrimary() {
 	ownRoundTrip := c.getPrimaryRoundTrip()
-	isSettled := c.hasElapsed(c.leadership.since, settleTime) && c.hasElapsed(c.detector.since, settleTime) && c.hasElapsed(c.transferredAt, transferInterval)
-	if !isSettled || ownRoundTrip == 0 || c.isInPrimarySite(c.group.id) || !c.canProposeChange(ids.DefaultLog) || c.leadership.round != nil {
+	isSettled := c.hasElapsed(c.leadership.since, settleTime) && c.hasElapsed(c.detector.primaries[ids.DefaultLog].since, settleTime) && c.hasElapsed(c.transferredAt, transferInterval)
+	isBusy := len(c.leadership.suspects) > 0 || len(c.leadership.inFlight) > 0
+	if !isSettled || ownRoundTrip == 0 || c.isInPrimarySite(c.group.id) || !c.canProposeChange(ids.DefaultLog) || isBusy {
 		return
 	}
 	c.transferLeadership(func(id ids.WitnessID, candidate *peer) bool {

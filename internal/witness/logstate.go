@@ -1,24 +1,62 @@
 package witness
 
 import (
+	"cmp"
 	"fmt"
+	"math/bits"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// maxHistoryBytes bounds a log's history, to about 25,000 typical epochs, so that a
-// snapshot fits in one frame. A request ID is forgotten with its epoch.
-const maxHistoryBytes = 8 << 20
+const (
+	// maxHistoryBytes bounds the operators' changes in a log's history, to about 25,000 typical ones.
+	// A request ID is forgotten with its epoch.
+	maxHistoryBytes = 8 << 20
+	// sharedHistoryBytes is that bound for all logs together, other than ids.DefaultLog.
+	sharedHistoryBytes = 32 << 20
+)
+
+// historyClass separates the entries that are bounded apart, so that frequent ones evict no rare one.
+type historyClass int
+
+const (
+	// classOperator also has the changes of the witnesses' group, on which the restart rule depends.
+	classOperator historyClass = iota
+	classAutomatic
+	classTrim
+	historyClassCount
+)
+
+// historyDivisors give the bound of each class as a fraction of that of classOperator.
+var historyDivisors = [historyClassCount]int{classOperator: 1, classAutomatic: 2, classTrim: 8}
+
+func classifyEntry(entry *topology.HistoryEntry) historyClass {
+	switch kind := entry.Change.Kind; {
+	case kind == topology.KindTrim:
+		return classTrim
+	case kind.GetOrigin() == topology.OriginPrimary || kind == topology.KindFailover || kind == topology.KindRecover:
+		return classAutomatic
+	default:
+		return classOperator
+	}
+}
 
 // logState is one log's part of the replicated state.
 type logState struct {
 	Configuration *topology.Configuration `json:"configuration"`
+	// History is in order of epochs, and has every entry after EvictedEpoch. Its elements are never modified, so callers may keep it.
 	History       []topology.HistoryEntry `json:"history"`
-	HistoryBytes  int                     `json:"history_bytes"`
+	EvictedEpoch  ids.Epoch               `json:"evicted_epoch,omitempty"`
+	ClassBytes    [historyClassCount]int  `json:"history_class_bytes"`
 	RecordedSaved ids.Offset              `json:"recorded_saved_offset"`
+	// CreationRequest outlasts the entry of the creation.
+	CreationRequest ids.RequestID `json:"creation_request_id,omitempty"`
 
-	requests map[ids.RequestID]topology.HistoryEntry
+	requests map[ids.RequestID]ids.Epoch
+	// recordBytes is the encoded size of Configuration, or 0 until that is needed.
+	recordBytes int
 }
 
 // finishDecoding checks l, which may be nil, and rebuilds what a snapshot omits.
@@ -26,37 +64,85 @@ func (l *logState) finishDecoding(id ids.LogID) error {
 	if l == nil || l.Configuration == nil || l.Configuration.Log != id {
 		return fmt.Errorf("snapshot has no configuration for log %d", id)
 	}
-	for _, entry := range l.History {
+	isLegacy := l.ClassBytes == [historyClassCount]int{}
+	for index := range l.History {
+		entry := &l.History[index]
 		l.indexRequest(entry)
+		if isLegacy {
+			l.ClassBytes[classifyEntry(entry)] += len(encodeJSON(entry))
+		}
 	}
 	return l.Configuration.Validate()
 }
 
-func (l *logState) applyTransition(next *transition) {
-	if next.Configuration.AbandonsLogOf(l.Configuration) {
-		l.RecordedSaved = min(l.RecordedSaved, next.findAppointedEnd())
+func (l *logState) getRecordBytes() int {
+	if l.recordBytes == 0 {
+		l.recordBytes = len(encodeJSON(l.Configuration))
 	}
-	l.Configuration = next.Configuration
-	l.appendHistory(next.Entry)
+	return l.recordBytes
 }
 
 func (l *logState) appendHistory(entry topology.HistoryEntry) {
 	l.History = append(l.History, entry)
-	l.HistoryBytes += len(encodeJSON(entry))
-	l.indexRequest(entry)
-	for l.HistoryBytes > maxHistoryBytes && len(l.History) > 1 {
-		delete(l.requests, l.History[0].Change.Request)
-		l.HistoryBytes -= len(encodeJSON(l.History[0]))
-		l.History = l.History[1:]
+	l.ClassBytes[classifyEntry(&entry)] += len(encodeJSON(&entry))
+	l.indexRequest(&entry)
+}
+
+// evictHistory drops the oldest entries of each class that exceeds its bound among logCount logs. The latest of each class stays.
+func (l *logState) evictHistory(logCount int) {
+	maxBytes := maxHistoryBytes
+	if l.Configuration.Log != ids.DefaultLog {
+		maxBytes = min(maxBytes, sharedHistoryBytes>>bits.Len(uint(logCount-1)))
+	}
+	for class := range historyClassCount {
+		if bound := maxBytes / historyDivisors[class]; l.ClassBytes[class] > bound {
+			l.evictClass(class, bound-bound/32) // The margin spreads the cost of the copy over many entries.
+		}
 	}
 }
 
-func (l *logState) indexRequest(entry topology.HistoryEntry) {
+// evictClass also drops every entry before an evicted one of classOperator. So that class is complete from the first entry on.
+func (l *logState) evictClass(class historyClass, maxBytes int) {
+	lastIndex := len(l.History) - 1
+	for classifyEntry(&l.History[lastIndex]) != class {
+		lastIndex--
+	}
+	kept := make([]topology.HistoryEntry, 0, len(l.History))
+	for index := range l.History {
+		entry := &l.History[index]
+		actualClass := classifyEntry(entry)
+		if index >= lastIndex || l.ClassBytes[class] <= maxBytes || actualClass != class && class != classOperator {
+			kept = append(kept, *entry)
+			continue
+		}
+		l.ClassBytes[actualClass] -= len(encodeJSON(entry))
+		l.EvictedEpoch = max(l.EvictedEpoch, entry.Epoch)
+		delete(l.requests, entry.Change.Request)
+	}
+	l.History = kept
+}
+
+func (l *logState) indexRequest(entry *topology.HistoryEntry) {
 	if entry.Change.Request == "" {
 		return
 	}
 	if l.requests == nil {
-		l.requests = map[ids.RequestID]topology.HistoryEntry{}
+		l.requests = map[ids.RequestID]ids.Epoch{}
 	}
-	l.requests[entry.Change.Request] = entry
+	l.requests[entry.Change.Request] = entry.Epoch
+}
+
+// findRequest returns the entry with the ID request, or nil.
+func (l *logState) findRequest(request ids.RequestID) *topology.HistoryEntry {
+	index, isFound := slices.BinarySearchFunc(l.History, l.requests[request], func(entry topology.HistoryEntry, epoch ids.Epoch) int {
+		return cmp.Compare(entry.Epoch, epoch)
+	})
+	if !isFound {
+		return nil
+	}
+	return &l.History[index]
+}
+
+func (l *logState) endsWithTrim() bool {
+	return len(l.History) > 0 && l.History[len(l.History)-1].Change.Kind == topology.KindTrim
 }

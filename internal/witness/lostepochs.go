@@ -82,7 +82,7 @@ func (c *Core) listUnreportedMembers() (unreported []ids.MemberID) {
 // Without one, an unreported member's return should halt the witnesses instead.
 func (c *Core) canSkipEpochs(kind topology.Kind) bool {
 	isAppointment := kind.IsOverride() || kind == topology.KindFailover || kind == topology.KindRecover
-	return isAppointment || kind.GetOrigin() == topology.OriginPrimary || c.detector.hasReplied && c.detector.getUnreachableReason() == ""
+	return isAppointment || kind.GetOrigin() == topology.OriginPrimary || c.hasPrimaryReplied(ids.DefaultLog)
 }
 
 // mustAwaitPrimary reports whether a change would take the number of an epoch that may be lost. Skipping that number

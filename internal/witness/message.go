@@ -2,7 +2,6 @@ package witness
 
 import (
 	"encoding/json"
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -18,18 +17,19 @@ type message struct {
 	DiskReport   *diskReport   `json:"disk_report,omitempty"`
 	Admission    *admission    `json:"admission,omitempty"`
 
-	// Suspicion tells the leader that the sender finds the primary of this
-	// term unreachable. It starts a round, and never counts as a vote.
-	Suspicion   *ids.Term    `json:"suspicion,omitempty"`
+	Suspicion   *suspicion   `json:"suspicion,omitempty"`
 	VoteRequest *voteRequest `json:"vote_request,omitempty"`
 	VoteReply   *voteReply   `json:"vote_reply,omitempty"`
 
 	// Forward asks the leader to commit changes whose IfEpoch is set. The
 	// sender repeats each until that epoch of its log ends, so it needs no reply.
 	Forward []topology.Change `json:"forward,omitempty"`
-	Halt    *halt             `json:"halt,omitempty"`
-	// DeferTrims asks the leader to commit no trim for this long, or until it has committed another change.
-	DeferTrims *time.Duration `json:"defer_trims_ns,omitempty"`
+	// ForwardBasis accompanies an operator's changes.
+	ForwardBasis *basis `json:"forward_basis,omitempty"`
+	// Acknowledgement passes on a host's wire.Control.Acknowledge.
+	Acknowledgement *acknowledgement `json:"acknowledgement,omitempty"`
+	Halt            *halt            `json:"halt,omitempty"`
+	DeferTrims      *trimDeferral    `json:"defer_trims,omitempty"`
 	// Diverged is the session of a witness whose Raft message the sender dropped; see divergence.go.
 	Diverged *wire.Nonce `json:"diverged,omitempty"`
 }
@@ -86,19 +86,47 @@ type admission struct {
 	Image []byte     `json:"image"`
 }
 
+// suspicion tells the leader that the sender finds primaries on Node unreachable: all that have one of Boots, and those of Logs.
+// It starts rounds, and never counts as a vote.
+type suspicion struct {
+	Node  string       `json:"node"`
+	Boots []ids.BootID `json:"boots,omitempty"`
+	Logs  []ids.LogID  `json:"logs,omitempty"`
+}
+
+// voteRequest is answered for each log whose epochs the recipient has.
 type voteRequest struct {
-	Nonce wire.Nonce `json:"nonce"`
-	Epoch ids.Epoch  `json:"epoch"`
+	Nonce        wire.Nonce       `json:"nonce"`
+	ClusterEpoch ids.ClusterEpoch `json:"cluster_epoch"`
+	Logs         []requestedVote  `json:"logs"`
+}
+
+type requestedVote struct {
+	Log   ids.LogID `json:"log,omitempty"`
+	Epoch ids.Epoch `json:"epoch"`
 	// Unreached names the members that have not answered the sender. The recipient probes them for it.
 	Unreached []string `json:"unreached,omitempty"`
 }
 
-// voteReply answers a voteRequest. An empty Reason means that the primary is reachable.
+// voteReply answers a voteRequest.
 type voteReply struct {
-	Nonce wire.Nonce    `json:"nonce"`
-	Vote  topology.Vote `json:"vote"`
-	// Reports holds, by name, the answers of unreached members to probes with Nonce.
-	Reports map[string]topology.Report `json:"reports,omitempty"`
+	Nonce wire.Nonce `json:"nonce"`
+	Votes []logVote  `json:"votes"`
+	// Node is the unreached member whose reports the votes carry, if they do.
+	Node string `json:"node,omitempty"`
+}
+
+// logVote has an empty Vote.Reason if the primary is reachable.
+type logVote struct {
+	Log    ids.LogID        `json:"log,omitempty"`
+	Vote   topology.Vote    `json:"vote"`
+	Report *topology.Report `json:"report,omitempty"`
+}
+
+// trimDeferral asks the leader to commit no trim of Log for Duration, or until it has committed another change.
+type trimDeferral struct {
+	Log      ids.LogID     `json:"log,omitempty"`
+	Duration time.Duration `json:"duration_ns"`
 }
 
 func getWitnessEndpoint(witness topology.Witness) wire.Endpoint {
@@ -146,32 +174,32 @@ func (c *Core) dispatchMessage(from wire.Endpoint, content message) {
 		c.handleDivergence(from)
 	case c.getCluster().FindWitnessByName(from.Name) == nil:
 	case content.Suspicion != nil:
-		c.handleSuspicion(*content.Suspicion)
+		c.handleSuspicion(content.Suspicion)
 	case content.VoteRequest != nil:
-		c.handleVoteRequest(from, *content.VoteRequest)
+		c.handleVoteRequest(from, content.VoteRequest)
 	case content.VoteReply != nil:
 		c.handleVoteReply(from, content.VoteReply)
 	case content.Forward != nil:
-		c.handleForward(content.Forward)
+		c.handleForward(content.Forward, content.ForwardBasis)
+	case content.Acknowledgement != nil:
+		c.queueAcknowledgement(content.Acknowledgement)
 	case content.DeferTrims != nil:
-		c.deferTrims(*content.DeferTrims)
+		c.deferTrims(content.DeferTrims.Log, content.DeferTrims.Duration)
 	case content.Halt != nil:
 		c.proposeHalt(*content.Halt)
 	}
 }
 
-func (c *Core) handleForward(changes []topology.Change) {
-	history := c.replica.getDefaultLog().History
-	competesWithTrims := func(change topology.Change) bool {
-		return change.Log == ids.DefaultLog && change.Kind != topology.KindTrim
+func (c *Core) handleForward(changes []topology.Change, decidedOn *basis) {
+	for _, change := range changes {
+		if log := c.replica.Logs[change.Log]; log != nil && change.Kind != topology.KindTrim && log.endsWithTrim() {
+			c.deferTrims(change.Log, roundTimeout) // If that trim ended its epoch, the sender's next attempt succeeds.
+		}
 	}
-	if history[len(history)-1].Change.Kind == topology.KindTrim && slices.ContainsFunc(changes, competesWithTrims) {
-		c.deferTrims(roundTimeout) // If that trim ended its epoch, the sender's next attempt succeeds.
-	}
-	c.proposeChanges(changes...)
+	c.queueChanges(changes, decidedOn)
 }
 
-// newProbe asks for the report on ids.DefaultLog, whose primary is the one that the detector and the rounds judge.
+// newProbe asks for the report on ids.DefaultLog.
 func newProbe(nonce wire.Nonce, canCommit bool) *wire.Control {
 	return &wire.Control{Probe: &wire.Probe{Nonce: nonce, Logs: []ids.LogID{ids.DefaultLog}, CanCommit: canCommit}}
 }

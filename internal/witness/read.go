@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -35,15 +36,19 @@ type read struct {
 // configuration that was the newest at some time in between, or ErrUnavailable.
 // done must not call the Core.
 func (c *Core) ReadConfiguration(now time.Time, done func(*topology.View, error)) error {
-	return c.runEvent(now, func() {
-		c.startRead(func(err error) {
-			if err != nil {
-				done(nil, err)
-			} else {
-				done(c.getConfiguration(), nil)
-			}
-		})
+	return c.Read(now, func(err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(c.getConfiguration(), nil)
+		}
 	})
+}
+
+// Read calls done, within this call or a later one, with ErrUnavailable, or with nil once this witness has applied
+// everything that was committed before the call. done may call only the methods of the Core that have no parameter now.
+func (c *Core) Read(now time.Time, done func(error)) error {
+	return c.runEvent(now, func() { c.startRead(done) })
 }
 
 func (c *Core) startRead(done func(error)) {
@@ -102,7 +107,7 @@ func (c *Core) completeReads() {
 }
 
 func (c *Core) newUnavailableError() error {
-	if found := c.findBlocker(); found.description != "" {
+	if found := c.findBlocker(ids.DefaultLog); found.description != "" {
 		return fmt.Errorf("%w: %s", ErrUnavailable, found.description)
 	}
 	return ErrUnavailable

@@ -56,7 +56,8 @@ func (c *Core) TrustDisks(now time.Time) (wasWaiting bool, err error) {
 }
 
 func (c *Core) beginRestart() {
-	c.group, c.leadership, c.heldVote, c.detector = nil, nil, nil, detector{}
+	c.group, c.leadership, c.detector = nil, nil, detector{}
+	clear(c.heldVotes)
 	c.restart = &restart{nonce: c.newNonce(), since: c.now, reports: map[string]*diskReport{}, fetchedAt: map[string]time.Time{}}
 	c.restart.answered = map[string]bool{}
 	c.restart.reports[c.options.Self.Name] = c.describeDisk()

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -18,16 +19,18 @@ const (
 	roundTimeout = 2 * lateReplyTimeout
 )
 
-// round collects votes from the witnesses and reports from the data nodes. Its
-// nonce is fresh and it ends with its epoch, so nothing older can count. It asks
-// repeatedly, and keeps the latest answers.
+// round collects, for one log, votes from the witnesses and reports from the data nodes. Its nonce is fresh and it ends with the
+// log's epoch and with the cluster's, so nothing older can count. It asks repeatedly, and keeps the latest answers.
+// Rounds that begin together share their nonce, and so their messages (outbox.go).
 type round struct {
-	nonce   wire.Nonce
-	epoch   ids.Epoch
-	since   time.Time
-	votes   map[ids.WitnessID]topology.Vote
-	reports map[string]topology.Report
-	refused map[string]bool
+	log          ids.LogID
+	nonce        wire.Nonce
+	epoch        ids.Epoch
+	clusterEpoch ids.ClusterEpoch
+	since        time.Time
+	votes        map[ids.WitnessID]topology.Vote
+	reports      map[string]topology.Report
+	refused      map[string]bool
 	// reached holds the members that answered this witness itself.
 	reached map[string]bool
 	// firstSince is the start of the first of the expired rounds that this one continues.
@@ -41,21 +44,44 @@ type round struct {
 }
 
 // heldVoteRequest is answered again when this witness reaches the request's
-// epoch or changes its verdict, so the round need not wait for its next tick.
+// epochs or changes its verdict, so the round need not wait for its next tick.
 type heldVoteRequest struct {
-	voteRequest
-	from       wire.Endpoint
+	from       destination
+	epochs     epochPair
 	receivedAt time.Time
 }
 
-// renewRound returns previous if it is current, and otherwise starts a round. previous may be nil.
-func (c *Core) renewRound(previous *round) *round {
-	isSameEpoch := previous != nil && previous.epoch == c.getConfiguration().Epoch
+type relayKey struct {
+	nonce wire.Nonce
+	log   ids.LogID
+}
+
+// epochPair identifies the records of one log and of the cluster.
+type epochPair struct {
+	cluster ids.ClusterEpoch
+	log     ids.Epoch
+}
+
+// hasEpochs reports whether log exists, and epochs are its current ones.
+func (s *state) hasEpochs(log ids.LogID, epochs epochPair) bool {
+	current := s.findConfiguration(log)
+	return current != nil && epochs == epochPair{s.Cluster.ClusterEpoch, current.Epoch}
+}
+
+// isRoundCurrent accepts a nil round.
+func (c *Core) isRoundCurrent(active *round) bool {
+	return active != nil && c.replica.hasEpochs(active.log, epochPair{active.clusterEpoch, active.epoch})
+}
+
+// renewRound returns previous if it is current, and otherwise starts a round for log. previous may be nil.
+func (c *Core) renewRound(log ids.LogID, previous *round) *round {
+	isSameEpoch := c.isRoundCurrent(previous) && previous.log == log
 	if isSameEpoch && !c.hasElapsed(previous.since, roundLifetime) {
 		return previous
 	}
 	started := &round{
-		nonce: c.newNonce(), epoch: c.getConfiguration().Epoch, since: c.now, firstSince: c.now,
+		log: log, nonce: c.getRoundNonce(), epoch: c.replica.findConfiguration(log).Epoch, clusterEpoch: c.getCluster().ClusterEpoch,
+		since: c.now, firstSince: c.now,
 		votes: map[ids.WitnessID]topology.Vote{}, reports: map[string]topology.Report{}, refused: map[string]bool{}, reached: map[string]bool{},
 	}
 	if isSameEpoch {
@@ -81,103 +107,146 @@ func (c *Core) widenRound(active *round) {
 }
 
 func (c *Core) sendRoundRequests(active *round) {
-	request := &voteRequest{Nonce: active.nonce, Epoch: active.epoch}
+	if !c.isRoundCurrent(active) {
+		return
+	}
+	request := requestedVote{Log: active.log, Epoch: active.epoch}
 	for _, member := range c.listProbedMembers(active) {
 		if !active.reached[member.Name] && c.now.After(active.since) {
 			request.Unreached = append(request.Unreached, member.Name)
 		}
+		if active.log == ids.DefaultLog && c.replica.Halt != nil && active.reports[member.Name].Process.Boot == "" {
+			c.options.Send(getMemberEndpoint(member), newPoll(min(active.epoch, c.replica.Halt.Epoch-1), wire.Nonce{}))
+		}
+		c.outbox.addProbe(getMemberEndpoint(member), active.nonce, active.log)
 	}
 	for _, witness := range c.getCluster().Witnesses {
 		if witness.ID != c.group.id && !witness.Learner {
-			c.sendMessage(getWitnessEndpoint(witness), message{VoteRequest: request})
+			appendToGroup(&c.outbox.voteRequests, destination{getWitnessEndpoint(witness), active.nonce}, request)
 		}
-	}
-	for _, member := range c.listProbedMembers(active) {
-		if c.replica.Halt != nil && active.reports[member.Name].Process.Boot == "" {
-			c.options.Send(getMemberEndpoint(member), newPoll(min(active.epoch, c.replica.Halt.Epoch-1), wire.Nonce{}))
-		}
-		c.options.Send(getMemberEndpoint(member), newProbe(active.nonce, false))
 	}
 }
 
 func (c *Core) listProbedMembers(active *round) []*topology.Member {
-	members := c.getConfiguration().ListMembersInOrder()
+	current := c.replica.findConfiguration(active.log)
+	members := current.ListMembersInOrder()
 	if active.widenedAt.IsZero() {
-		return members[:len(c.getConfiguration().CommitSet)]
+		return members[:len(current.CommitSet)]
 	}
 	return members
 }
 
-func (c *Core) listRounds() []*round {
-	var rounds []*round
-	if c.leadership != nil && c.leadership.round != nil {
-		rounds = append(rounds, c.leadership.round)
-	}
-	for _, pending := range c.submissions {
-		if pending.round != nil {
-			rounds = append(rounds, pending.round)
+// listRounds returns the rounds of log.
+func (c *Core) listRounds(log ids.LogID) (rounds []*round) {
+	if c.leadership != nil {
+		if suspected := c.leadership.suspects[log]; suspected != nil && suspected.round != nil {
+			rounds = append(rounds, suspected.round)
 		}
 	}
-	return rounds
+	return append(rounds, c.operatorRounds[log]...)
 }
 
-func (c *Core) handleVoteRequest(from wire.Endpoint, request voteRequest) {
-	c.heldVote = &heldVoteRequest{voteRequest: request, from: from, receivedAt: c.now}
-	c.answerVoteRequest()
-	maps.DeleteFunc(c.relays, func(_ wire.Nonce, held *heldVoteRequest) bool { return c.hasElapsed(held.receivedAt, roundLifetime) })
-	for _, name := range request.Unreached {
-		if member := c.getConfiguration().FindMemberByName(name); member != nil {
-			c.relays[request.Nonce] = c.heldVote
-			c.options.Send(getMemberEndpoint(member), newProbe(request.Nonce, false))
+// updateRounds calls update for the rounds of log that have nonce, and has the leader's evaluated again.
+func (c *Core) updateRounds(log ids.LogID, nonce wire.Nonce, update func(*round)) {
+	for _, active := range c.listRounds(log) {
+		if active.nonce == nonce {
+			update(active)
+			c.markRoundChanged(log)
 		}
 	}
 }
 
-// relayReport passes on a member's answer to another witness's round. The votes alone judge a running primary.
-func (c *Core) relayReport(name string, nonce wire.Nonce, report topology.Report) {
-	current := c.getConfiguration()
-	if held := c.relays[nonce]; held != nil && held.Epoch == current.Epoch && report.Process != current.Primary() {
-		c.sendMessage(held.from, message{VoteReply: &voteReply{Nonce: held.Nonce, Vote: c.castVote(), Reports: map[string]topology.Report{name: report}}})
+func (c *Core) recordRoundRefusal(name string) {
+	logs := slices.Collect(maps.Keys(c.operatorRounds))
+	if c.leadership != nil {
+		logs = slices.AppendSeq(logs, maps.Keys(c.leadership.suspects))
 	}
-}
-
-func (c *Core) answerVoteRequest() {
-	if held := c.heldVote; held != nil && held.Epoch == c.getConfiguration().Epoch && !c.hasElapsed(held.receivedAt, roundLifetime) {
-		c.sendMessage(held.from, message{VoteReply: &voteReply{Nonce: held.Nonce, Vote: c.castVote()}})
-	}
-}
-
-func (c *Core) castVote() topology.Vote {
-	return topology.Vote{Witness: c.group.id, Epoch: c.getConfiguration().Epoch, Reason: c.detector.getUnreachableReason()}
-}
-
-func (c *Core) handleVoteReply(from wire.Endpoint, reply *voteReply) {
-	if c.getCluster().FindWitnessByName(from.Name).ID != reply.Vote.Witness {
-		return
-	}
-	for _, active := range c.listRounds() {
-		if active.nonce == reply.Nonce {
-			active.votes[reply.Vote.Witness] = reply.Vote
-			for name, report := range reply.Reports {
-				if !active.reached[name] {
-					active.reports[name] = report
-				}
+	for _, log := range logs {
+		for _, active := range c.listRounds(log) {
+			if !active.refused[name] {
+				active.refused[name] = true
+				c.markRoundChanged(log)
 			}
 		}
 	}
 }
 
+func (c *Core) handleVoteRequest(from wire.Endpoint, request *voteRequest) {
+	for _, requested := range request.Logs {
+		held := heldVoteRequest{destination{from, request.Nonce}, epochPair{request.ClusterEpoch, requested.Epoch}, c.now}
+		c.heldVotes[requested.Log] = held
+		c.answerVoteRequest(requested.Log)
+		for _, name := range requested.Unreached {
+			if node := c.getCluster().FindNode(name); node != nil {
+				c.relays[relayKey{request.Nonce, requested.Log}] = held
+				c.outbox.addProbe(wire.Endpoint{Name: node.Name, Address: node.Address}, request.Nonce, requested.Log)
+			}
+		}
+	}
+}
+
+func (c *Core) expireVoteRequests() {
+	maps.DeleteFunc(c.heldVotes, func(_ ids.LogID, held heldVoteRequest) bool { return c.hasElapsed(held.receivedAt, roundLifetime) })
+	maps.DeleteFunc(c.relays, func(_ relayKey, held heldVoteRequest) bool { return c.hasElapsed(held.receivedAt, roundLifetime) })
+}
+
+// relayReports passes on a member's answer to another witness's rounds. The votes alone judge a running primary.
+func (c *Core) relayReports(name string, reply *wire.ProbeReply) {
+	relayed, to := &voteReply{Nonce: reply.Nonce, Node: name}, wire.Endpoint{}
+	for _, reported := range reply.Reports {
+		held, isHeld := c.relays[relayKey{reply.Nonce, reported.Log}]
+		if isHeld && c.replica.hasEpochs(reported.Log, held.epochs) && reported.Report.Process != c.replica.findConfiguration(reported.Log).Primary() {
+			relayed.Votes = append(relayed.Votes, logVote{reported.Log, c.castVote(reported.Log), &reported.Report})
+			to = held.from.endpoint
+		}
+	}
+	if len(relayed.Votes) > 0 {
+		c.sendMessage(to, message{VoteReply: relayed})
+	}
+}
+
+// reconsiderVote follows a change of this witness's verdict on log.
+func (c *Core) reconsiderVote(log ids.LogID) {
+	c.answerVoteRequest(log)
+	c.markRoundChanged(log)
+}
+
+func (c *Core) answerVoteRequest(log ids.LogID) {
+	if held, isHeld := c.heldVotes[log]; isHeld && c.replica.hasEpochs(log, held.epochs) && !c.hasElapsed(held.receivedAt, roundLifetime) {
+		appendToGroup(&c.outbox.votes, held.from, logVote{Log: log, Vote: c.castVote(log)})
+	}
+}
+
+func (c *Core) castVote(log ids.LogID) topology.Vote {
+	return topology.Vote{Witness: c.group.id, Epoch: c.replica.findConfiguration(log).Epoch, Reason: c.getUnreachableReason(log)}
+}
+
+func (c *Core) handleVoteReply(from wire.Endpoint, reply *voteReply) {
+	voter := c.getCluster().FindWitnessByName(from.Name).ID
+	for _, cast := range reply.Votes {
+		if cast.Vote.Witness != voter {
+			continue
+		}
+		c.updateRounds(cast.Log, reply.Nonce, func(active *round) {
+			active.votes[voter] = cast.Vote
+			if cast.Report != nil && !active.reached[reply.Node] {
+				active.reports[reply.Node] = *cast.Report
+			}
+		})
+	}
+}
+
 // collectEvidence returns the votes against the primary, and the reports.
 func (c *Core) collectEvidence(active *round) *topology.Evidence {
-	current := c.getConfiguration()
-	evidence := &topology.Evidence{RecordedSaved: c.replica.getDefaultLog().RecordedSaved, Configuration: active.nodeConfiguration}
-	active.votes[c.group.id] = c.castVote()
-	for _, witness := range current.Witnesses {
+	log := c.replica.Logs[active.log]
+	evidence := &topology.Evidence{RecordedSaved: log.RecordedSaved, Configuration: active.nodeConfiguration}
+	active.votes[c.group.id] = c.castVote(active.log)
+	for _, witness := range c.getCluster().Witnesses {
 		if vote := active.votes[witness.ID]; vote.Reason != "" {
 			evidence.Votes = append(evidence.Votes, vote)
 		}
 	}
-	for _, member := range current.ListMembersInOrder() {
+	for _, member := range log.Configuration.ListMembersInOrder() {
 		if report, found := active.reports[member.Name]; found {
 			// A node speaks only for the member that its certificate names.
 			report.Confirmed = report.Confirmed && report.Process.Member == member.ID

@@ -160,35 +160,48 @@ type outcome[T any] struct {
 	err   error
 }
 
-// Submit decides an operator's request, and blocks until its change is committed.
-// The error is a *topology.RefusalError or ErrUnavailable if the change will
-// never be committed, and otherwise ErrOutcomeUnknown.
+// Submit decides an operator's request, and blocks until its change is committed. The error matches
+// ErrOutcomeUnknown if the change may yet be committed. With any other that Outcome lists, it never will be.
 func (s *Server) Submit(ctx context.Context, request Request) (Result, error) {
-	outcomes := make(chan outcome[Result], 1)
+	finished := s.SubmitAll(ctx, []Request{request})[0]
+	return finished.Result, finished.Err
+}
+
+// SubmitAll is Submit for many requests, which share Raft entries. Each succeeds or fails by itself.
+func (s *Server) SubmitAll(ctx context.Context, requests []Request) []Outcome {
+	outcomes := make(chan []Outcome, 1)
 	var cancel func()
 	// If the disk fails, the server's lifetime ends and cancel reports the outcome.
 	_ = s.runEvent(func(now time.Time) (err error) {
-		cancel, err = s.core.Submit(now, request, func(result Result, err error) { outcomes <- outcome[Result]{result, err} })
+		cancel, err = s.core.SubmitAll(now, requests, func(finished []Outcome) { outcomes <- finished })
 		return err
 	})
 	select {
 	case finished := <-outcomes:
 		// The event that finished it may not have published its configuration yet.
-		return finished.value, queryCore(s, func() error { return finished.err })
+		return queryCore(s, func() []Outcome { return finished })
 	case <-ctx.Done():
 	case <-s.lifetime.Done():
 	}
-	finished := queryCore(s, func() outcome[Result] { cancel(); return <-outcomes })
-	return finished.value, finished.err
+	return queryCore(s, func() []Outcome { cancel(); return <-outcomes })
 }
 
 // ReadConfiguration returns the newest committed configuration, by a
 // linearizable read. Every error matches ErrUnavailable.
 func (s *Server) ReadConfiguration(ctx context.Context) (*topology.View, error) {
-	outcomes := make(chan outcome[*topology.View], 1)
+	return readCore(ctx, s, func() (*topology.View, error) { return s.core.getConfiguration(), nil })
+}
+
+// readCore calls get after a linearizable read.
+func readCore[T any](ctx context.Context, s *Server, get func() (T, error)) (value T, err error) {
+	outcomes := make(chan outcome[T], 1)
 	_ = s.runEvent(func(now time.Time) error {
-		return s.core.ReadConfiguration(now, func(current *topology.View, err error) {
-			outcomes <- outcome[*topology.View]{current, err}
+		return s.core.Read(now, func(err error) {
+			finished := outcome[T]{err: err}
+			if err == nil {
+				finished.value, finished.err = get()
+			}
+			outcomes <- finished
 		})
 	})
 	select {
@@ -197,7 +210,7 @@ func (s *Server) ReadConfiguration(ctx context.Context) (*topology.View, error) 
 	case <-ctx.Done():
 	case <-s.lifetime.Done():
 	}
-	return nil, queryCore(s, s.core.newUnavailableError)
+	return value, queryCore(s, s.core.newUnavailableError)
 }
 
 // TrustDisks calls Core.TrustDisks. It affects this witness only.

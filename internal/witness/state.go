@@ -16,9 +16,10 @@ import (
 
 // command is the content of a Raft entry. At most one field is set.
 type command struct {
-	Batch        *batch        `json:"batch,omitempty"`
-	SavedOffsets []savedOffset `json:"saved_offsets,omitempty"`
-	Halt         *halt         `json:"halt,omitempty"`
+	Batch            *batch            `json:"batch,omitempty"`
+	SavedOffsets     []savedOffset     `json:"saved_offsets,omitempty"`
+	Acknowledgements []acknowledgement `json:"acknowledgements,omitempty"`
+	Halt             *halt             `json:"halt,omitempty"`
 	// Barrier changes nothing. Its commit admits the restarted witness that
 	// sent this nonce.
 	Barrier *wire.Nonce `json:"barrier,omitempty"`
@@ -52,9 +53,8 @@ func newHalt(name string, report topology.Report) halt {
 // state is the replicated state machine. Its JSON form is the snapshot.
 type state struct {
 	Cluster *topology.Cluster `json:"cluster"`
-	// Logs always has ids.DefaultLog.
-	Logs map[ids.LogID]*logState `json:"logs"`
-	Halt *halt                   `json:"halt,omitempty"`
+	catalog
+	Halt *halt `json:"halt,omitempty"`
 	// MayLackEpochs is true from an override of the witnesses' disks; see lostepochs.go. WaivedTerm is the latest command's.
 	MayLackEpochs bool   `json:"may_lack_epochs,omitempty"`
 	WaivedTerm    uint64 `json:"waived_term,omitempty"`
@@ -66,15 +66,18 @@ type state struct {
 
 	// index and term identify the last applied Raft entry.
 	index, term uint64
+	// snapshotBytes is the size of the JSON form when that was last encoded or decoded.
+	snapshotBytes int
 	// defaultView joins Cluster and the record of ids.DefaultLog. It is a new pointer exactly when that log has a new epoch.
 	defaultView *topology.View
 }
 
 // newState returns the state of a cluster that has only ids.DefaultLog.
 func newState(view *topology.View, first topology.HistoryEntry) *state {
-	log := &logState{Configuration: &view.Configuration}
-	log.appendHistory(first)
-	return &state{Cluster: &view.Cluster, Logs: map[ids.LogID]*logState{ids.DefaultLog: log}, defaultView: view}
+	built := &state{Cluster: &view.Cluster, defaultView: view}
+	built.buildIndexes()
+	built.putLog(&view.Configuration, first)
+	return built
 }
 
 func (s *state) getDefaultLog() *logState { return s.Logs[ids.DefaultLog] }
@@ -89,9 +92,12 @@ func (s *state) findView(id ids.LogID) *topology.View {
 
 func decodeState(snapshot *raftpb.Snapshot) (*state, error) {
 	decoded := &state{index: snapshot.GetMetadata().GetIndex(), term: snapshot.GetMetadata().GetTerm()}
-	err := json.Unmarshal(snapshot.GetData(), decoded)
+	data, err := decompressSnapshot(snapshot.GetData())
+	if err == nil {
+		decoded.snapshotBytes, err = len(data), json.Unmarshal(data, decoded)
+	}
 	if err == nil && decoded.Logs == nil {
-		err = decoded.decodeLegacyRecords(snapshot.GetData())
+		err = decoded.decodeLegacyRecords(data)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
@@ -104,6 +110,7 @@ func decodeState(snapshot *raftpb.Snapshot) (*state, error) {
 			return nil, err
 		}
 	}
+	decoded.buildIndexes()
 	return decoded, decoded.Cluster.Validate()
 }
 
@@ -116,8 +123,10 @@ func (s *state) encodeSnapshot() *raftpb.Snapshot {
 			members.Voters = append(members.Voters, uint64(witness.ID))
 		}
 	}
+	data := encodeJSON(s)
+	s.snapshotBytes = len(data)
 	return &raftpb.Snapshot{
-		Data:     encodeJSON(s),
+		Data:     compressSnapshot(data),
 		Metadata: &raftpb.SnapshotMetadata{ConfState: members, Index: new(s.index), Term: new(s.term)},
 	}
 }
@@ -157,6 +166,8 @@ func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
 		decoded.Batch.Transitions = s.applyBatch(decoded.Batch)
 	case decoded.SavedOffsets != nil:
 		s.recordSavedOffsets(decoded.SavedOffsets)
+	case decoded.Acknowledgements != nil:
+		s.dropRemovals(decoded.Acknowledgements)
 	case decoded.Halt != nil && s.isHaltNeeded(*decoded.Halt):
 		s.Halt = decoded.Halt
 	case decoded.WaivedTerm > s.WaivedTerm:

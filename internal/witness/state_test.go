@@ -20,6 +20,7 @@ func newStateWithHistory(t testing.TB, epochCount int) *state {
 			Kind: topology.KindRemoveStandby, Name: "east-1", Request: ids.RequestID(fmt.Sprintf("%026d", index)), IfEpoch: ids.Epoch(index + 1),
 			Actor: "admin", Certificate: fmt.Sprintf("%032d", 1), Time: testStart, Reason: "weekly hardware rotation",
 		}})
+		built.getDefaultLog().evictHistory(1)
 	}
 	return built
 }

@@ -25,7 +25,7 @@ const (
 	StateNotMember  State = "not_member"
 )
 
-// Status is one witness's view of the cluster.
+// Status is one witness's view of the cluster and of one log.
 type Status struct {
 	Name  string `json:"name"`
 	State State  `json:"state"`
@@ -54,16 +54,20 @@ func (s Status) IsVoting() bool {
 	return s.Quorum && (s.State == StateLeader || s.State == StateFollower)
 }
 
-// GetStatus returns this witness's view as of its last event.
-func (c *Core) GetStatus() Status {
-	found := c.findBlocker()
+// GetStatus is GetLogStatus for ids.DefaultLog.
+func (c *Core) GetStatus() Status { return c.GetLogStatus(ids.DefaultLog) }
+
+// GetLogStatus returns this witness's view as of its last event. Epoch is 0 if it has no such log.
+func (c *Core) GetLogStatus(id ids.LogID) Status {
+	found := c.findBlocker(id)
 	status := Status{Name: c.options.Self.Name, State: c.getState(), NeedsTrustDisks: c.needsTrustDisks() || c.needsConfiguration(), WaitingFor: found.description, Command: found.command}
-	if c.replica != nil {
-		status.Epoch, status.Term = c.getConfiguration().Epoch, c.getConfiguration().Term
-		status.RecordedSavedOffset, status.Halted = c.replica.getDefaultLog().RecordedSaved, c.replica.Halt != nil
+	if c.replica != nil && c.replica.Logs[id] != nil {
+		log := c.replica.Logs[id]
+		status.Epoch, status.Term = log.Configuration.Epoch, log.Configuration.Term
+		status.RecordedSavedOffset, status.Halted = log.RecordedSaved, c.replica.Halt != nil
 	}
 	if c.group != nil && status.State != StateNotMember {
-		status.PrimaryUnreachable = c.detector.getUnreachableReason()
+		status.PrimaryUnreachable = c.getUnreachableReason(id)
 		if leader := c.findLeader(); leader != nil {
 			status.Leader, status.Quorum = leader.endpoint.Name, true
 		}
@@ -93,7 +97,7 @@ func (c *Core) getState() State {
 	}
 }
 
-func (c *Core) findBlocker() blocker {
+func (c *Core) findBlocker(log ids.LogID) blocker {
 	self := c.options.Self
 	switch state := c.getState(); {
 	case state == StateNotMember:
@@ -106,8 +110,8 @@ func (c *Core) findBlocker() blocker {
 			current.GetMajority(), current.CountVoters())}
 	case c.replica.Halt != nil:
 		return blocker{c.describeHalt(*c.replica.Halt), commandTrustDisks}
-	case state == StateLeader:
-		return c.leadership.blocker
+	case state == StateLeader && c.leadership.suspects[log] != nil:
+		return c.leadership.suspects[log].blocker
 	default:
 		return blocker{}
 	}

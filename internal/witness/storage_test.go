@@ -75,7 +75,7 @@ func checkFixture(t *testing.T, fixture []byte) {
 		t.Errorf("unexpected configuration %+v", current)
 	}
 	log := core.replica.getDefaultLog()
-	if log.RecordedSaved != 42 || log.requests["fixture"].Epoch != 4 || len(core.GetHistory()[4].Change.Evidence.Votes) < 3 {
+	if log.RecordedSaved != 42 || log.requests["fixture"] != 4 || len(core.GetHistory()[4].Change.Evidence.Votes) < 3 {
 		t.Errorf("unexpected recorded offset %d or history %+v", log.RecordedSaved, core.GetHistory())
 	}
 	if key := core.replica.GroupKey; current.WitnessKey != nil && (key == nil || !current.WitnessKey.Equal(key.Public())) {

@@ -52,7 +52,8 @@ func (n *stubNode) handleControl(from wire.Endpoint, control *wire.Control) {
 	switch {
 	case control.Probe != nil:
 		reports := []wire.LogReport{{Report: n.report, StoredEpoch: n.report.Epoch}}
-		n.cluster.sendControl(n.host, from, &wire.Control{ProbeReply: &wire.ProbeReply{Nonce: control.Probe.Nonce, Reports: reports}})
+		reply := &wire.ProbeReply{Nonce: control.Probe.Nonce, Boot: n.report.Process.Boot, Reports: reports}
+		n.cluster.sendControl(n.host, from, &wire.Control{ProbeReply: reply})
 	case control.Poll != nil && n.report.Epoch > control.Poll.Epochs[ids.DefaultLog]:
 		announce := wire.NewAnnounce(n.configuration)
 		announce.Nonce = control.Poll.Nonce

@@ -41,16 +41,16 @@ type MemberEvidence struct {
 
 // surveyCluster runs a round for a request that depends on the state of other
 // processes. It reports whether the request can be decided now.
-func (c *Core) surveyCluster(pending *submission) bool {
+func (c *Core) surveyCluster(pending *submission, current *topology.View) bool {
 	change := pending.request.Change
 	if c.mustAwaitPrimary(change.Kind) && !c.hasElapsed(pending.since, refusalTimeout) {
 		return false
 	}
-	isBeyondKnownSaved := change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset()
-	if !change.Kind.IsOverride() && change.Kind != topology.KindRemoveWitness && !isBeyondKnownSaved && !c.getConfiguration().IsStartOver(change) {
+	isBeyondKnownSaved := change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset(change.Log)
+	if !change.Kind.IsOverride() && change.Kind != topology.KindRemoveWitness && !isBeyondKnownSaved && !current.IsStartOver(change) {
 		return true
 	}
-	pending.round = c.renewRound(pending.round)
+	pending.round = c.renewRound(change.Log, pending.round)
 	active := pending.round
 	if change.Kind.IsOverride() {
 		c.widenRound(active)
@@ -70,14 +70,16 @@ func (c *Core) surveyCluster(pending *submission) bool {
 	return err == nil
 }
 
-func (c *Core) getKnownSavedOffset() ids.Offset {
-	return max(c.replica.getDefaultLog().RecordedSaved, c.detector.savedOffset, c.getConfiguration().TrimOffset)
+func (c *Core) getKnownSavedOffset(id ids.LogID) ids.Offset {
+	log := c.replica.Logs[id]
+	return max(log.RecordedSaved, c.detector.primaries[id].savedOffset, log.Configuration.TrimOffset)
 }
 
 // checkChange adds the survey's evidence to change, and applies it with the
 // checks that topology.Apply lacks the facts for.
 func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.View, error) {
-	if change.Kind.IsOverride() || c.getConfiguration().IsStartOver(*change) {
+	current := c.replica.findView(change.Log)
+	if change.Kind.IsOverride() || current.IsStartOver(*change) {
 		change.Evidence = c.collectEvidence(survey)
 	}
 	if c.replica.Halt != nil {
@@ -85,7 +87,7 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Vi
 			return nil, err
 		}
 	}
-	next, err := applyChange(c.getConfiguration(), *change)
+	next, err := c.applyChange(current, change)
 	switch {
 	case err != nil:
 		return nil, err
@@ -96,7 +98,7 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Vi
 		return next, cmp.Or(c.checkWitnessMajority(next, survey), c.checkNodesAreInformed(next))
 	case change.Kind == topology.KindRevoke:
 		return next, c.checkSerialIsWhole(*change)
-	case change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset():
+	case change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset(change.Log):
 		if saved := c.collectEvidence(survey).GetKnownSaved(&next.Configuration); change.Offset > saved {
 			return nil, topology.Refuse("offset %d is beyond the saved offset, %d", change.Offset, saved)
 		}
@@ -104,9 +106,15 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Vi
 	return next, nil
 }
 
-// applyChange is topology.Apply, but also refuses a result that would end every witness that encodes or decodes it.
-func applyChange(current *topology.View, change topology.Change) (*topology.View, error) {
-	next, err := topology.Apply(current, change)
+// applyChange is topology.Apply or, if current is nil, topology.CreateLog. It first adds to change what depends on other logs.
+// It also refuses a result that would end every witness that encodes or decodes it.
+func (c *Core) applyChange(current *topology.View, change *topology.Change) (next *topology.View, err error) {
+	change.HasOtherLogs = change.Kind == topology.KindRemoveStandby && change.Log == ids.DefaultLog && len(c.replica.Logs) > 1
+	if current == nil {
+		next, err = topology.CreateLog(c.getCluster(), &c.getConfiguration().Configuration, *change)
+	} else {
+		next, err = topology.Apply(current, *change)
+	}
 	if err != nil {
 		return nil, err
 	}

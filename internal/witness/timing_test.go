@@ -7,7 +7,9 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // The clock is simulated, so these bounds count round trips and timeouts, and
@@ -92,17 +94,18 @@ func TestDetectorNeedNotWaitForTheNextTick(t *testing.T) {
 	c.hosts["main-1"].frozen = true
 	c.runFor(time.Second)
 	core := c.hosts["w1"].core
-	start, remaining := core.now, core.detector.timeout-core.detector.silence
+	process := core.detector.primaries[ids.DefaultLog].process
+	start, remaining := core.now, core.getCluster().FailureTimeout-process.silence
 	for elapsed := TickInterval; elapsed <= remaining; elapsed += TickInterval {
-		require.NoError(t, core.Tick(core.detector.probedAt.Add(TickInterval-time.Microsecond)))
+		require.NoError(t, core.Tick(process.host.probedAt.Add(TickInterval-time.Microsecond)))
 	}
 	delay, isBeforeTick := core.GetDetectorDelay()
-	if !isBeforeTick || core.detector.getUnreachableReason() != "" {
-		t.Fatalf("the delay is %v and the verdict %q, expected less than a tick and none", delay, core.detector.getUnreachableReason())
+	if !isBeforeTick || core.getUnreachableReason(ids.DefaultLog) != "" {
+		t.Fatalf("the delay is %v and the verdict %q, expected less than a tick and none", delay, core.getUnreachableReason(ids.DefaultLog))
 	}
 	require.NoError(t, core.TickDetector(core.now.Add(delay)))
-	if core.detector.getUnreachableReason() == "" || core.now.Sub(start) > remaining {
-		t.Errorf("the verdict after %v is %q, expected one after %v", core.now.Sub(start), core.detector.getUnreachableReason(), remaining)
+	if core.getUnreachableReason(ids.DefaultLog) == "" || core.now.Sub(start) > remaining {
+		t.Errorf("the verdict after %v is %q, expected one after %v", core.now.Sub(start), core.getUnreachableReason(ids.DefaultLog), remaining)
 	}
 }
 
@@ -111,10 +114,11 @@ func TestOnlyAPrimaryWithWritersIsProbedBetweenTicks(t *testing.T) {
 	c := newHealthyCluster(t, 1)
 	c.runFor(time.Second)
 	core := c.hosts["w1"].core
-	report := topology.Report{Process: core.detector.primary, Epoch: core.getConfiguration().Epoch, Healthy: true}
-	report.Saved.Offset = core.detector.savedOffset + 1
+	monitor := core.detector.primaries[ids.DefaultLog]
+	report := topology.Report{Process: monitor.primary, Epoch: core.getConfiguration().Epoch, Healthy: true}
+	report.Saved.Offset = monitor.savedOffset + 1
 	for _, expected := range []bool{true, false} { // The second reply repeats the saved offset.
-		core.handlePrimaryReply(core.newNonce(), report)
+		core.handleHostReply("main-1", &wire.ProbeReply{Nonce: core.newNonce(), Boot: report.Process.Boot, Reports: []wire.LogReport{{Report: report}}})
 		_, isBeforeTick := core.GetDetectorDelay()
 		require.Equal(t, "a probe before the next tick", isBeforeTick, expected)
 	}

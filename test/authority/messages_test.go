@@ -108,12 +108,13 @@ func (f *forger) listControls() map[string][]*wire.Control {
 	}
 	proposal := topology.Change{Kind: topology.KindDropHold, Name: asyncName, IfEpoch: f.current.Epoch, Proposer: f.current.Primary()}
 	return map[string][]*wire.Control{
-		"Probe":      {{Probe: &wire.Probe{Logs: []ids.LogID{ids.DefaultLog}}}},
-		"ProbeReply": {{ProbeReply: &wire.ProbeReply{Reports: []wire.LogReport{{Report: topology.Report{Epoch: forgedNumber}}}}}},
-		"Poll":       {{Poll: &wire.Poll{Epochs: wire.Epochs{ids.DefaultLog: forgedNumber}}}},
-		"Announce":   {{Announce: wire.NewAnnounce(f.forgeConfiguration())}},
-		"Propose":    {{Propose: []topology.Change{proposal}}},
-		"Witness":    betweenWitnesses,
+		"Probe":       {{Probe: &wire.Probe{Logs: []ids.LogID{ids.DefaultLog}}}},
+		"ProbeReply":  {{ProbeReply: &wire.ProbeReply{Reports: []wire.LogReport{{Report: topology.Report{Epoch: forgedNumber}}}}}},
+		"Poll":        {{Poll: &wire.Poll{Epochs: wire.Epochs{ids.DefaultLog: forgedNumber}}}},
+		"Announce":    {{Announce: wire.NewAnnounce(f.forgeConfiguration())}},
+		"Propose":     {{Propose: []topology.Change{proposal}}},
+		"Witness":     betweenWitnesses,
+		"Acknowledge": {{Acknowledge: []wire.Removal{{Log: 1, IsDeleted: true}}}},
 	}
 }
 
@@ -124,18 +125,21 @@ func (f *forger) listWitnessMessages() map[string][]object {
 		raftMessages = append(raftMessages, object{"raft": object{"message": f.forgeRaftMessage(raftpb.MessageType(kind))}})
 	}
 	image := f.forgeRaftMessage(raftpb.MsgSnap)
+	vote := topology.Vote{Witness: f.witnessID, Epoch: f.current.Epoch, Reason: "forged"}
 	return map[string][]object{
-		"Raft":         raftMessages,
-		"RestartQuery": {{"restart_query": object{"empty": true, "include_image": true}}},
-		"DiskReport":   {{"disk_report": object{"last_term": forgedNumber, "image": image}}},
-		"Admission":    {{"admission": object{"image": image}}},
-		"Suspicion":    {{"suspicion": f.current.Term}},
-		"VoteRequest":  {{"vote_request": object{"epoch": f.current.Epoch}}},
-		"VoteReply":    {{"vote_reply": object{"vote": topology.Vote{Witness: f.witnessID, Epoch: f.current.Epoch, Reason: "forged"}}}},
-		"Forward":      {{"forward": []topology.Change{{Kind: topology.KindTrim, Offset: 1, IfEpoch: f.current.Epoch}}}},
-		"Halt":         {{"halt": object{"node": asyncName, "epoch": forgedNumber}}},
-		"DeferTrims":   {{"defer_trims_ns": forgedNumber}},
-		"Diverged":     {{"diverged": wire.Nonce{Boot: "forged", Count: 2}}},
+		"Raft":            raftMessages,
+		"RestartQuery":    {{"restart_query": object{"empty": true, "include_image": true}}},
+		"DiskReport":      {{"disk_report": object{"last_term": forgedNumber, "image": image}}},
+		"Admission":       {{"admission": object{"image": image}}},
+		"Suspicion":       {{"suspicion": object{"node": "main-1", "boots": []ids.BootID{f.current.Primary().Boot}}}},
+		"VoteRequest":     {{"vote_request": object{"cluster_epoch": f.current.ClusterEpoch, "logs": []object{{"epoch": f.current.Epoch}}}}},
+		"VoteReply":       {{"vote_reply": object{"votes": []object{{"vote": vote}}}}},
+		"Forward":         {{"forward": []topology.Change{{Kind: topology.KindTrim, Offset: 1, IfEpoch: f.current.Epoch}}}},
+		"Halt":            {{"halt": object{"node": asyncName, "epoch": forgedNumber}}},
+		"DeferTrims":      {{"defer_trims": object{"duration_ns": forgedNumber}}},
+		"ForwardBasis":    {{"forward_basis": object{"index": forgedNumber}}},
+		"Acknowledgement": {{"acknowledgement": object{"node": asyncName, "removals": []wire.Removal{{Log: 1}}}}},
+		"Diverged":        {{"diverged": wire.Nonce{Boot: "forged", Count: 2}}},
 	}
 }
 
