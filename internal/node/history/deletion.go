@@ -37,14 +37,9 @@ func (p *Planner) updateDeletion(c *Cluster, ledger *wire.Ledger) {
 			node.KeepFrom = min(node.KeepFrom, kept.Intersect(node.Has).GetFirst().Position)
 		}
 	}
-	request := wire.Verification{
-		Epoch: max(p.deletionEpoch, p.verification.Epoch, p.claimantVerification.Epoch),
-		From:  requested.GetFirst().Position, To: requested.GetEnd().Position,
+	p.claimantVerification = wire.Verification{
+		Epoch: max(p.deletionEpoch, p.verification.Epoch, p.claimantVerification.Epoch), Ranges: requested.Union(p.verification.Ranges),
 	}
-	if p.verification.Epoch != 0 {
-		request.From, request.To = min(request.From, p.verification.From), max(request.To, p.verification.To)
-	}
-	p.claimantVerification = request
 }
 
 // listClaimants returns the members for whose own windows the nodes keep log, and the latest deletion that concerns them.

@@ -60,6 +60,9 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 	if recipient.History != nil {
 		directory.Verification = p.claimantVerification
 	}
+	if reader := p.readers[recipient.ID]; reader != nil {
+		directory.Verification.Ranges = directory.Verification.Ranges.Union(reader.ranges)
+	}
 	if len(p.unverifiedArchive) > 0 && recipient.ID == p.findArchiveReader(c) {
 		directory.UnverifiedArchive = p.unverifiedArchive
 	}

@@ -78,6 +78,9 @@ type Planner struct {
 	lossProposedAt time.Time
 	verification   wire.Verification
 	handovers      map[ids.MemberID]handover
+	// readers holds the members that verify the log of retiring ones, for the verification of readersEpoch.
+	readers      map[ids.MemberID]*reader
+	readersEpoch ids.Epoch
 	// claimantVerification replaces verification for the members with windows of their own.
 	claimantVerification wire.Verification
 	// deletionEpoch is that of the first wire.Verification that counts for an unverified deletion, or 0.

@@ -26,7 +26,7 @@ type handover struct {
 // updateVerification requests a verification of the log that members are about to give up. That of a retiring member
 // starts once it has left the commit set, because until then its disk may be the one that is intact.
 func (p *Planner) updateVerification(c *Cluster) {
-	var ranges ids.RangeSet
+	var ranges, retired ids.RangeSet
 	var epoch ids.Epoch
 	if p.unverifiedArchive = nil; p.verificationEnd == ids.UnboundedPoint && c.IsSavedKnown {
 		p.verificationEnd = c.Saved
@@ -42,7 +42,7 @@ func (p *Planner) updateVerification(c *Cluster) {
 			}
 			_, offsets := p.findUnverifiedArchive(c, assignment, state.verificationEpoch)
 			p.unverifiedArchive = p.unverifiedArchive.Union(offsets)
-			ranges, epoch = ranges.Union(assignment.Has).Union(assignment.Pending), max(epoch, state.verificationEpoch)
+			retired, epoch = retired.Union(assignment.Has).Union(assignment.Pending), max(epoch, state.verificationEpoch)
 		} else {
 			state.verificationEpoch = 0
 		}
@@ -79,8 +79,9 @@ func (p *Planner) updateVerification(c *Cluster) {
 	if p.handovers = handovers; epoch == 0 {
 		p.verification = wire.Verification{}
 	} else {
-		p.verification = wire.Verification{Epoch: max(epoch, p.verification.Epoch), From: ranges.GetFirst().Position, To: ranges.GetEnd().Position}
+		p.verification = wire.Verification{Epoch: max(epoch, p.verification.Epoch), Ranges: ranges}
 	}
+	p.assignReaders(c, retired)
 }
 
 // findUnverifiedClaims returns the log that members other than subject keep for their windows, and none of those has
@@ -258,8 +259,7 @@ func (k *Keeper) FindNextVerification(r *Replica, maxBytes int64) (next ids.Rang
 		k.verifiedArchive = nil
 		k.verificationEpoch, k.unverified = request.Epoch, ids.NewRangeSet(append(k.log.ListDetached(), ids.Range{First: state.First, End: state.Stored})...)
 	}
-	requested := ids.NewRangeSet(ids.Range{First: ids.Point{Position: request.From}, End: ids.Point{Position: request.To}})
-	remaining := k.unverified.Intersect(k.ListStored(r, state.Stored)).Intersect(requested)
+	remaining := k.unverified.Intersect(k.ListStored(r, state.Stored)).Intersect(request.Ranges)
 	if len(remaining) == 0 {
 		return ids.Range{}, 0, false
 	}

@@ -83,11 +83,10 @@ type Directory struct {
 	ArchiveHole ids.RangeSet `json:"archive_hole,omitempty"`
 }
 
-// Verification asks a member to read its log between From and To from the device. It starts again whenever Epoch changes.
+// Verification asks a member to read its log in Ranges from the device. It starts again whenever Epoch changes.
 type Verification struct {
-	Epoch ids.Epoch    `json:"epoch"`
-	From  ids.Position `json:"from"`
-	To    ids.Position `json:"to"`
+	Epoch  ids.Epoch    `json:"epoch"`
+	Ranges ids.RangeSet `json:"ranges,omitempty"`
 }
 
 // Offer lists the peers from which a standby that is behind or impaired may fetch batches.
