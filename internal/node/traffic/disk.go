@@ -14,6 +14,8 @@ const (
 	// maxSharedBytesPerSecond is a host's limit beside the commits of a peer: a tenth of a fast disk, and
 	// several times a usual write rate. On a slow disk, the durations of its own writes pause it.
 	maxSharedBytesPerSecond = 256 << 20
+	// maxSharedScrubBytesPerSecond replaces it for ClassScrub, because several hosts on one disk verify their copies at once.
+	maxSharedScrubBytesPerSecond = maxSharedBytesPerSecond / 4
 )
 
 // diskBaselines bounds the time of a write without a queue by a latency plus a time for each byte.
@@ -117,7 +119,7 @@ func (t *DiskThrottle) ObserveOperation(byteCount int, duration time.Duration) {
 	disk, meters := t.limiters.Disk, t.limiters.meters
 	disk.update(func(now time.Time) {
 		t.pieces.observe(now, byteCount, duration)
-		disk.scheduler.FinishOperation(now, byteCount)
+		disk.scheduler.FinishOperation(now, t.class, byteCount)
 		if t.class != ClassStandby || t.pieces != &meters.writePieces {
 			return
 		}

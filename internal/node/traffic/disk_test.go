@@ -41,8 +41,11 @@ func TestExclusiveOperationsRunOneAtATime(t *testing.T) {
 	}
 	require.Equal(t, "wait of the first", measureWait(), 0)
 	require.Equal(t, "wait behind one that hangs", measureWait(), maxStarvation)
-	scheduler.FinishOperation(now, 1<<20)
+	scheduler.FinishOperation(now, ClassBackfill, 1<<20)
 	require.Equal(t, "rest beside the commits of a peer", measureWait(), time.Second<<20/maxSharedBytesPerSecond-2*targetDelay)
+	scheduler.FinishOperation(now, ClassScrub, 1<<20)
+	scheduler.Submit(now, &Request{Class: ClassScrub, ByteCount: 1 << 20, IsExclusive: true})
+	require.Equal(t, "rest after a verification", measureWait(), time.Second<<20/maxSharedScrubBytesPerSecond)
 }
 
 func TestThrottleSplitsOperationsOnlyBesideCommits(t *testing.T) {

@@ -227,9 +227,13 @@ func (s *Scheduler) getQuantum(now time.Time) int {
 
 // FinishOperation ends an exclusive grant. A host does not see the delay of a peer's commits,
 // so beside those it leaves the device alone for most of the time. Timers are late, so it may catch up on that a little.
-func (s *Scheduler) FinishOperation(now time.Time, byteCount int) {
+func (s *Scheduler) FinishOperation(now time.Time, class Class, byteCount int) {
 	if s.busyUntil.After(now) && !s.hasCommits(now) {
-		s.restUntil = advanceFreeTime(s.restUntil, now, byteCount, maxSharedBytesPerSecond)
+		bytesPerSecond := float64(maxSharedBytesPerSecond)
+		if class == ClassScrub {
+			bytesPerSecond = maxSharedScrubBytesPerSecond
+		}
+		s.restUntil = advanceFreeTime(s.restUntil, now, byteCount, bytesPerSecond)
 	}
 	s.busyUntil = time.Time{}
 }
