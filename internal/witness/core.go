@@ -271,6 +271,7 @@ func (c *Core) reactToLog(log ids.LogID) {
 	c.answerVoteRequest(log)
 	if c.leadership != nil {
 		c.endRound(log)
+		c.leadership.placer.queueLogs(log)
 	}
 }
 

@@ -42,12 +42,14 @@ type leadership struct {
 	// changedRounds holds the suspects whose rounds must be evaluated again.
 	changedRounds  map[ids.LogID]bool
 	mayStartRounds bool
+
+	placer *placer
 }
 
 func newLeadership(now time.Time) *leadership {
 	return &leadership{
 		since: now, barriers: map[string]*barrier{}, trimsDeferredUntil: map[ids.LogID]time.Time{},
-		suspects: map[ids.LogID]*suspect{}, changedRounds: map[ids.LogID]bool{},
+		suspects: map[ids.LogID]*suspect{}, changedRounds: map[ids.LogID]bool{}, placer: newPlacer(),
 	}
 }
 
@@ -123,6 +125,7 @@ func (c *Core) tickLeadership() {
 	c.proposeAcknowledgements()
 	c.proposeRestoreID()
 	c.advanceEpochSurvey()
+	c.tickPlacer()
 	c.promoteLearner()
 	c.repeatLostRemoval()
 	c.moveLeadershipToPrimary()

@@ -44,8 +44,8 @@ type shares struct {
 }
 
 // PlanRebalance returns the moves that even the replicas within each site, and then those that take each primary to its home site and
-// even the primaries there. Each narrows a difference, so none is undone. It leaves alone ids.DefaultLog, unreachable nodes, logs
-// that are moving, and replicas with a history window of their own. The load must have logs, and stays as it is.
+// even the primaries there. Each narrows a difference, so none is undone. It leaves alone ids.DefaultLog, unreachable nodes, logs that
+// lack their placement or are moving, and replicas with a history window of their own. The load must have logs, and stays as it is.
 func (p *Planner) PlanRebalance(logs []*topology.Configuration) []Move {
 	r := &rebalance{Planner: p, sites: map[string][]*topology.Node{}, replicaMoves: map[ids.LogID]Move{}}
 	for index := range p.cluster.Nodes {
@@ -63,6 +63,11 @@ func (p *Planner) PlanRebalance(logs []*topology.Configuration) []Move {
 func (p *Planner) isMovable(configuration *topology.Configuration) bool {
 	return configuration.Log != ids.DefaultLog && !configuration.IsDeleted && configuration.Term != 0 && !IsMoving(configuration) &&
 		p.hosts.isReachable(configuration.FindMember(configuration.Primary().Member).Name)
+}
+
+func (p *Planner) isSettled(configuration *topology.Configuration) bool {
+	step := p.PlanLog(configuration)
+	return step.IsSettled()
 }
 
 func (r *rebalance) computeShares(getShare func(name string) float64, isCounted func(*topology.Node) bool) shares {
@@ -127,7 +132,7 @@ func (r *rebalance) moveReplica(configuration *topology.Configuration, weights *
 			}
 		}
 	}
-	if best.To != "" {
+	if best.To != "" && r.isSettled(configuration) {
 		weights.transfer(best.From, best.To, weight)
 		r.replicaMoves[best.Log], r.moves = best, append(r.moves, best)
 	}
@@ -142,7 +147,7 @@ func (r *rebalance) evenPrimaries() {
 		r.logs = slices.DeleteFunc(r.logs, func(configuration *topology.Configuration) bool {
 			primary := configuration.FindMember(configuration.Primary().Member)
 			target := r.findLeastLoadedSuccessor(configuration, getSite(configuration, primary), &counts)
-			if target == "" || !isDue(primary, target) {
+			if target == "" || !isDue(primary, target) || !r.isSettled(configuration) {
 				return false
 			}
 			counts.transfer(primary.Name, target, 1)
@@ -184,7 +189,7 @@ func (r *rebalance) findLeastLoadedSuccessor(configuration *topology.Configurati
 func (p *Planner) PlanMove(configuration *topology.Configuration, move Move) (change topology.Change, isDue bool) {
 	const reason = "a rebalance"
 	source := configuration.FindMemberByName(move.From)
-	if step := p.PlanLog(configuration); !step.IsSettled() || source == nil || !p.isMovable(configuration) || !p.hosts.isReachable(move.To) {
+	if !p.isSettled(configuration) || source == nil || !p.isMovable(configuration) || !p.hosts.isReachable(move.To) {
 		return change, false
 	}
 	change = newAddition(move.To, source, reason+" needs this replica")

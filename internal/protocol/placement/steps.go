@@ -11,8 +11,9 @@ import (
 
 // Step is what one log needs next in order to have its placement. The zero Step means that it has.
 type Step struct {
-	// Change is due now, unless its Kind is empty. topology.Apply accepts it.
+	// Change is due now, unless its Kind is empty. Next is the record that it gives.
 	Change topology.Change
+	Next   *topology.Configuration
 	// WaitingFor says why no change is due. IsBlocked is true if that may take an operator.
 	WaitingFor string
 	IsBlocked  bool
@@ -90,11 +91,12 @@ func (l *logPlanner) rankNode(node *topology.Node) int {
 // propose makes change the step, or records why it is refused. It reports whether the change is due.
 func (l *logPlanner) propose(change topology.Change) bool {
 	change.Log, change.IfEpoch = l.view.Log, l.view.Epoch
-	if _, err := topology.Apply(l.view, change); err != nil {
+	next, err := topology.Apply(l.view, change)
+	if err != nil {
 		l.recordWait(true, "%v", err)
 		return false
 	}
-	l.step = Step{Change: change}
+	l.step = Step{Change: change, Next: &next.Configuration}
 	return true
 }
 

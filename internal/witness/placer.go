@@ -1,0 +1,201 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+const (
+	// maxPlansPerTick and maxStepsPerTick bound the time that the placer takes from the detector, and the rate of its changes.
+	maxPlansPerTick = 256
+	maxStepsPerTick = 32
+	// maxActiveMoves bounds the logs that copy a replica or switch over at one time.
+	maxActiveMoves = 128
+	// activeMoveTimeout is when a move stops counting against that bound, so that blocked ones do not stop all others.
+	activeMoveTimeout = time.Minute
+	// replanInterval is the period at which a log that waits is planned again, and a removal or a rebalance is checked for its end.
+	replanInterval = 500 * time.Millisecond
+)
+
+// placer takes the steps that package placement names, for the leader. Its state only saves work and limits the rate:
+// the next leader starts with every log, and finds the same steps in the committed records.
+type placer struct {
+	// state and clusterEpoch are those under which all logs were last queued.
+	state        *state
+	clusterEpoch ids.ClusterEpoch
+	// queue holds the logs to plan, and isQueued indexes it.
+	queue    []ids.LogID
+	isQueued map[ids.LogID]bool
+	// waiting holds the logs that lack their placement, and throttled those of them that wait only for maxActiveMoves.
+	waiting, throttled map[ids.LogID]bool
+	// activeMoves holds the start of each move.
+	activeMoves map[ids.LogID]time.Time
+	replannedAt time.Time
+	// plannedMoves is what remains of the plan of a rebalance.
+	plannedMoves []placement.Move
+}
+
+func newPlacer() *placer {
+	return &placer{
+		isQueued: map[ids.LogID]bool{}, waiting: map[ids.LogID]bool{}, throttled: map[ids.LogID]bool{}, activeMoves: map[ids.LogID]time.Time{},
+	}
+}
+
+func (p *placer) queueLogs(logs ...ids.LogID) {
+	for _, log := range logs {
+		if !p.isQueued[log] && log != ids.DefaultLog {
+			p.queue, p.isQueued[log] = append(p.queue, log), true
+		}
+	}
+}
+
+func (c *Core) newPlanner() *placement.Planner {
+	return placement.NewPlanner(c.getCluster(), c.listReachableHosts(), c.load)
+}
+
+// NewPlanner returns a private planner for the records and the reachable nodes that this witness knows now, or nil if its disk is empty.
+func (s *Server) NewPlanner() *placement.Planner {
+	return queryCore(s, s.core.capturePlanner)()
+}
+
+// capturePlanner returns a function that does the slower part of Server.NewPlanner, and may run on any goroutine.
+func (c *Core) capturePlanner() func() *placement.Planner {
+	if c.replica == nil {
+		return func() *placement.Planner { return nil }
+	}
+	cluster, hosts, records := c.getCluster(), c.listReachableHosts(), c.replica.listConfigurations()
+	return func() *placement.Planner { return placement.NewPlanner(cluster, hosts, placement.NewLoad(records...)) }
+}
+
+// tickPlacer costs nothing for a log that has its placement.
+func (c *Core) tickPlacer() {
+	p := c.leadership.placer
+	// A witness that has just started has heard from no node yet.
+	if !c.hasElapsed(c.leadership.since, settleTime) || c.replica.term != c.group.term {
+		return
+	}
+	if p.state != c.replica.state || p.clusterEpoch != c.getCluster().ClusterEpoch {
+		p.state, p.clusterEpoch, p.plannedMoves = c.replica.state, c.getCluster().ClusterEpoch, nil
+		p.queueLogs(slices.Sorted(maps.Keys(c.replica.Logs))...)
+	}
+	if c.hasElapsed(p.replannedAt, replanInterval) {
+		p.replannedAt = c.now
+		maps.DeleteFunc(p.activeMoves, func(_ ids.LogID, since time.Time) bool { return c.hasElapsed(since, activeMoveTimeout) })
+		p.queueLogs(slices.Sorted(maps.Keys(p.waiting))...)
+		c.finishDrain()
+		c.planRebalance()
+	}
+	if freeCount := maxActiveMoves - len(p.activeMoves); freeCount > 0 && len(p.queue) < maxPlansPerTick {
+		p.queueLogs(slices.Sorted(maps.Keys(p.throttled))[:min(len(p.throttled), freeCount, maxStepsPerTick)]...)
+	}
+	if len(p.queue) > 0 || len(p.plannedMoves) > 0 {
+		c.takeSteps(c.newPlanner())
+	}
+}
+
+func (c *Core) takeSteps(planner *placement.Planner) {
+	p, stepCount := c.leadership.placer, 0
+	for planCount := 0; planCount < maxPlansPerTick && stepCount < maxStepsPerTick; planCount++ {
+		var change topology.Change
+		switch {
+		case len(p.queue) > 0:
+			change = c.planQueuedLog(planner)
+		case len(p.plannedMoves) > 0 && len(p.activeMoves) < maxActiveMoves:
+			change = c.planNextMove(planner)
+		default:
+			return
+		}
+		if change.Kind != "" {
+			change.Actor, change.Time = c.options.Self.Name, c.now.UTC()
+			c.proposeChanges(change)
+			stepCount++
+		}
+	}
+}
+
+// planQueuedLog returns the change that is due for the first log of the queue, or the zero Change.
+func (c *Core) planQueuedLog(planner *placement.Planner) topology.Change {
+	p := c.leadership.placer
+	log := p.queue[0]
+	p.queue = p.queue[1:]
+	delete(p.isQueued, log)
+	delete(p.throttled, log)
+	delete(p.waiting, log)
+	record := c.replica.findConfiguration(log)
+	if record == nil {
+		delete(p.activeMoves, log)
+		return topology.Change{}
+	}
+	c.load.SetLog(record) // An earlier step may have been dropped.
+	step := planner.PlanLog(record)
+	if step.IsSettled() && !placement.IsMoving(record) {
+		delete(p.activeMoves, log)
+		return topology.Change{}
+	}
+	_, isActive := p.activeMoves[log]
+	if kind := step.Change.Kind; !isActive && (kind == topology.KindAddStandby || kind == topology.KindRequestSwitchover) {
+		if len(p.activeMoves) >= maxActiveMoves {
+			p.throttled[log] = true
+			return topology.Change{}
+		}
+		p.activeMoves[log] = c.now
+	}
+	if step.Next != nil { // Otherwise all steps of this tick would choose the same node.
+		c.load.SetLog(step.Next)
+	}
+	p.waiting[log] = true
+	return step.Change
+}
+
+// planNextMove returns the change that starts the next move of the rebalance, or the zero Change. The next plan has any that is lost.
+func (c *Core) planNextMove(planner *placement.Planner) topology.Change {
+	p := c.leadership.placer
+	move := p.plannedMoves[0]
+	p.plannedMoves = p.plannedMoves[1:]
+	record := c.replica.findConfiguration(move.Log)
+	if record == nil {
+		return topology.Change{}
+	}
+	change, isDue := planner.PlanMove(record, move)
+	if !isDue {
+		return topology.Change{}
+	}
+	p.activeMoves[move.Log], p.waiting[move.Log] = c.now, true
+	return change
+}
+
+// finishDrain lets one leaving node go that no other log names. Its intent is a cluster epoch, so no change
+// that is in flight can add it to a log. Only the adoption of a lost epoch can.
+func (c *Core) finishDrain() {
+	if c.replica.Halt != nil || c.replica.MayLackEpochs {
+		return
+	}
+	for _, member := range c.getConfiguration().Members {
+		if member.IsDraining && len(c.replica.listLogsOf(member.Name)) == 1 {
+			change := c.newOwnChange(topology.KindFinishDrain)
+			change.Name = member.Name
+			c.proposeChanges(change)
+			return
+		}
+	}
+}
+
+// planRebalance plans again once the moves of the last plan have ended, and ends the rebalance if that finds none.
+func (c *Core) planRebalance() {
+	p := c.leadership.placer
+	if !c.getCluster().IsRebalancing || len(p.plannedMoves) > 0 || len(p.activeMoves) > 0 || len(p.queue) > len(p.waiting) {
+		return
+	}
+	records := c.replica.listConfigurations()
+	if slices.ContainsFunc(records, placement.IsMoving) {
+		return
+	}
+	if p.plannedMoves = c.newPlanner().PlanRebalance(records); len(p.plannedMoves) == 0 {
+		c.proposeChanges(c.newOwnChange(topology.KindFinishRebalance))
+	}
+}
