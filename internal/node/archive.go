@@ -25,7 +25,7 @@ const (
 )
 
 // newArchiveAccess reads the settings each time that a store is opened, so new keys need no restart.
-func (h *Host) newArchiveAccess(log *wal.Log) archive.Access {
+func (h *Host) newArchiveAccess(lifetime context.Context, log *wal.Log) archive.Access {
 	source := &archiveSource{Log: log, host: h}
 	options := archive.StoreOptions{
 		SettingsPath: h.process.ArchiveSettingsPath,
@@ -41,7 +41,7 @@ func (h *Host) newArchiveAccess(log *wal.Log) archive.Access {
 		},
 	}
 	return archive.Access{
-		Lifetime: h.lifetime, Source: source, ReadClock: time.Now, GenerateID: rand.Text, Budget: h.readLimits.ArchiveBudget,
+		Lifetime: lifetime, Source: source, ReadClock: time.Now, GenerateID: rand.Text, Budget: h.readLimits.ArchiveBudget,
 		OpenStore: func(url string) (archive.Store, error) { return archive.OpenStore(url, options) },
 	}
 }
@@ -60,7 +60,7 @@ func (r *Replica) ReportArchiveRead(err error) (isDurable bool) {
 	if _, isUnreadable := errors.AsType[*archive.UnreadableError](err); !isUnreadable {
 		return true
 	}
-	r.waitForArchiver(r.host.lifetime, suspectHoldTimeout, (*archiver.Worker).HasUnheldSuspects)
+	r.waitForArchiver(r.lifetime, suspectHoldTimeout, (*archiver.Worker).HasUnheldSuspects)
 	return queryReplica(r, func(time.Time) bool { return !r.core.HasVolatileArchiveSuspects() })
 }
 

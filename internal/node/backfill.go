@@ -39,7 +39,7 @@ func (r *Replica) runTransfer(started replication.Transfer) {
 	default:
 	}
 	h := r.host
-	ctx, cancel := context.WithCancel(h.lifetime)
+	ctx, cancel := context.WithCancel(r.lifetime)
 	defer cancel()
 	go func() {
 		select {

@@ -1,15 +1,15 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/node/buffers"
+	"github.com/epochlog/epochlog/internal/node/hostcore"
 	"github.com/epochlog/epochlog/internal/node/replication"
-	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -28,6 +28,8 @@ import (
 // See journal/commit-path.md.
 const committerIndex = 0
 
+const maxConcurrentReplays = 4
+
 // event is an append, or a function of the state machine if run is set.
 type event struct {
 	// target is nil for an event of the host.
@@ -40,7 +42,10 @@ type event struct {
 
 // committer is the state of the first poller. Other goroutines use only queue.
 type committer struct {
-	queue eventQueue
+	queue    eventQueue
+	hostCore *hostcore.Core
+	// running holds the replicas that have not stopped.
+	running []*Replica
 	// active holds the replicas that have had an event in this round, or are busy.
 	active []*Replica
 	// hasEvents is set by each event whose output has not been taken.
@@ -115,6 +120,9 @@ func (h *Host) commit() {
 		for _, r := range h.active {
 			r.processOutput(now)
 		}
+		if !h.hasEvents {
+			h.processCoreOutput(now)
+		}
 	}
 	h.active = slices.DeleteFunc(h.active, func(r *Replica) bool {
 		interval := r.core.GetTickInterval()
@@ -133,6 +141,7 @@ func (r *Replica) processOutput(now time.Time) {
 	h := r.host
 	r.core.TakeReady(now, &h.ready)
 	r.dispatch(now, &h.ready)
+	h.hostCore.HandleOutput(now, r.opened, &h.ready)
 	h.ready.Reset()
 	if isAwaited := r.core.IsAwaited(); isAwaited && !r.isAwaited {
 		r.isAwaited, h.awaitedCount = true, h.awaitedCount+1
@@ -179,9 +188,6 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 	if r.isViewStale = false; isViewNew {
 		r.publish(now, ready.HasLocationChange)
 	}
-	if ready.Halt != nil {
-		h.stop(ready.Halt)
-	}
 	h.deliverResults(ready.Results)
 	for _, frame := range ready.Frames {
 		h.hub.Send(now, frame)
@@ -192,12 +198,6 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 	}
 	for _, result := range ready.Bounds {
 		result.Caller.(boundsCaller).handleBounds(result.Bounds, result.Refusal)
-	}
-	for _, control := range ready.Controls {
-		h.mesh.Send(control.To, control.Message)
-	}
-	if ready.Cluster != nil {
-		h.distributeCluster(ready.Cluster)
 	}
 	for _, signal := range ready.NetworkSignals {
 		h.hub.ObserveDelay(signal)
@@ -212,6 +212,7 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 		h.hub.RequestBandwidth(request)
 	}
 	if ready.HasLocationChange {
+		h.replicas.updateName(r)
 		r.locationChanged.WakeAll()
 		r.host.announceLocation(r.GetLogID())
 	}
@@ -219,16 +220,7 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 		r.reader.WakeReaders(&r.view)
 	}
 	for _, transfer := range ready.Transfers {
-		h.workers.start(func() { r.runTransfer(transfer) })
-	}
-}
-
-// distributeCluster passes on the record that the replica of `default` has adopted.
-func (h *Host) distributeCluster(cluster *topology.Cluster) {
-	for _, r := range h.ListReplicas() {
-		if r.GetLogID() != ids.DefaultLog {
-			r.post(func(time.Time) { r.core.HandleCluster(cluster) })
-		}
+		h.workers.start(func() { r.useFiles(func() { r.runTransfer(transfer) }) })
 	}
 }
 
@@ -239,12 +231,25 @@ func (r *Replica) startDiskRequest(request *replication.DiskRequest) {
 		return
 	}
 	r.host.workers.start(func() {
+		if request.Kind == replication.DiskReplay {
+			defer r.host.acquireReplay(request.IsUrgent)()
+		}
 		if startedAt := time.Now(); r.host.lifetime.Err() == nil {
 			request.Execute(&r.disk)
 			r.observeDiskRequest(request, time.Since(startedAt))
 			r.post(func(now time.Time) { r.core.HandleDiskCompletion(now, request) })
 		}
 	})
+}
+
+// acquireReplay blocks. After a failover, every new primary of the host may otherwise read a whole segment at once.
+func (h *Host) acquireReplay(isUrgent bool) (release func()) {
+	semaphore := h.backgroundReplays
+	if isUrgent {
+		semaphore = h.urgentReplays
+	}
+	semaphore <- struct{}{}
+	return func() { <-semaphore }
 }
 
 func (h *Host) startJournalWrite() {
@@ -276,6 +281,9 @@ func (h *Host) writeJournalOnWorker(write *wal.JournalWrite) {
 }
 
 func (h *Host) finishJournalWrite(now time.Time, err error) {
+	if err != nil && !vfs.IsNoSpace(err) { // The journal is that of all logs, so reopening these would not help.
+		h.stop(fmt.Errorf("flush the log: write the journal: %w", err))
+	}
 	for _, request := range h.journalRequests[:h.writingCount] {
 		request.Err = request.Journal.Finish(err)
 		request.source.observeDiskRequest(request.DiskRequest, time.Since(request.startedAt))

@@ -15,6 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/hostcore"
 	"github.com/epochlog/epochlog/internal/node/links"
 	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/node/replication"
@@ -36,14 +37,11 @@ type Host struct {
 	mesh        *transport.Mesh
 	metrics     *metrics
 
-	store      *wal.Store
-	identities *replication.IdentityFile
-	// The replicas share boot and startedAt, from which their stamps count, so each can use any answer of a witness.
-	boot      ids.BootID
+	storage   hostcore.Storage
 	startedAt time.Time
 	replicas  replicaTable
-	// incarnations counts the replicas that this process has opened of each log.
-	incarnations map[ids.LogID]ids.Incarnation
+	// urgentReplays and backgroundReplays bound the replays in progress, of primaries and of their successors.
+	urgentReplays, backgroundReplays chan struct{}
 	// logChanges wakes the store's maintenance, which suspends a log that has not changed for idleLogTimeout.
 	logChanges     chan struct{}
 	idleLogTimeout time.Duration
@@ -81,48 +79,45 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		return nil, err
 	}
 	h := &Host{
-		process:        process,
-		logger:         logger,
-		credentials:    credentials,
-		dialer:         &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy},
-		metrics:        newMetrics(),
-		boot:           ids.NewBootID(),
-		incarnations:   map[ids.LogID]ids.Incarnation{},
-		logChanges:     make(chan struct{}, 1),
-		idleLogTimeout: defaultIdleLogTimeout,
-		committerDone:  make(chan struct{}),
-		uploads:        newUploadBudget(maxUploadBytes),
-		unsaved:        newBudget(maxUnsavedBytes),
-		bandwidth:      traffic.NewLimiters(clock.Now),
+		process:           process,
+		logger:            logger,
+		credentials:       credentials,
+		dialer:            &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy},
+		metrics:           newMetrics(),
+		urgentReplays:     make(chan struct{}, maxConcurrentReplays),
+		backgroundReplays: make(chan struct{}, maxConcurrentReplays),
+		logChanges:        make(chan struct{}, 1),
+		idleLogTimeout:    defaultIdleLogTimeout,
+		committerDone:     make(chan struct{}),
+		uploads:           newUploadBudget(maxUploadBytes),
+		unsaved:           newBudget(maxUnsavedBytes),
+		bandwidth:         traffic.NewLimiters(clock.Now),
 	}
 	h.readLimits, h.metrics.bandwidth = reads.NewLimits(h.bandwidth), h.bandwidth
 	h.lifetime, h.stop = context.WithCancelCause(context.Background())
-	h.store, err = wal.OpenStore(wal.Options{
+	store, err := wal.OpenStore(wal.Options{
 		FS: fileSystem, Directory: process.DataDirectory, CacheBytes: process.CacheBytes, ReserveBytes: process.ReserveBytes, RunTasks: wal.RunConcurrently,
 	})
 	if err != nil {
 		return nil, err
 	}
-	newDisk := ids.NewDiskID()
-	err = h.store.ListLogs()[0].RunEssentialWrite(func() (err error) {
-		h.identities, err = replication.LoadIdentity(h.store, process.Cluster, process.Name, newDisk)
+	h.storage.Store = store
+	boot, newDisk := ids.NewBootID(), ids.NewDiskID()
+	err = store.ListLogs()[0].RunEssentialWrite(func() (err error) {
+		h.storage.Identities, err = replication.LoadIdentity(store, process.Cluster, process.Name, newDisk)
 		return err
 	})
-	logs := h.store.ListLogs()
-	identities := make([]replication.Identity, len(logs))
-	for index := 0; err == nil && index < len(logs); index++ {
-		identities[index], err = h.identities.GetIdentity(logs[index].GetID())
+	var logs []hostcore.StoredLog
+	if err == nil {
+		logs, err = h.storage.LoadLogs(boot)
 	}
 	if err == nil {
 		err = h.openPollers()
 	}
 	if err != nil {
-		return nil, errors.Join(err, h.store.Close())
+		return nil, errors.Join(err, store.Close())
 	}
-	h.startedAt = clock.Now()
-	for index, log := range logs {
-		h.replicas.add(h.newReplica(log, identities[index], identities[0].ClusterRecord))
-	}
+	h.startCore(clock.Now(), boot, logs)
 	h.hub = h.newLinkHub()
 	return h, nil
 }
@@ -143,7 +138,7 @@ func (h *Host) newLinkHub() *links.Hub {
 // errStopped is the cause of an orderly stop.
 var errStopped = errors.New("the node is stopping")
 
-// Serve runs the node until ctx ends or a replica halts, and closes the logs.
+// Serve runs the node until ctx ends or the replica of `default` halts, and closes the logs.
 func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 	if h.GetDefaultReplica().GetConfiguration() == nil {
 		h.dialer.RefuseFormerSeeds(ctx, h.process.Witnesses)
@@ -176,10 +171,9 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 	if configuration := h.GetDefaultReplica().GetConfiguration(); configuration != nil {
 		h.listener.SetRevocations(configuration.Revocations) // Before the first handshake.
 	}
-	for _, r := range h.ListReplicas() {
-		state := r.disk.Log.GetState()
-		h.logger.Info("node started", "address", h.process.Address, "first_offset", state.First.Offset, "end_offset", state.End.Offset)
-	}
+	state := h.GetDefaultReplica().disk.Log.GetState()
+	h.logger.Info("node started", "address", h.process.Address,
+		"first_offset", state.First.Offset, "end_offset", state.End.Offset, "log_count", len(h.ListReplicas()))
 	h.startTicker()
 	for _, run := range []func(){h.runAnnouncements, h.runMaintenance, h.runScrub, h.runPollers} {
 		h.workers.start(run)
@@ -207,7 +201,7 @@ func (h *Host) closeStorage() (err error) {
 	for _, r := range h.ListReplicas() {
 		r.storeSavedPoint()
 	}
-	return errors.Join(err, h.store.Close())
+	return errors.Join(err, h.storage.Store.Close())
 }
 
 func (h *Host) findReader(client *pki.Identity, log ids.LogID) (*reads.Service, error) {
@@ -216,18 +210,6 @@ func (h *Host) findReader(client *pki.Identity, log ids.LogID) (*reads.Service, 
 		return nil, refusal
 	}
 	return r.reader, nil
-}
-
-func (h *Host) handleControl(from wire.Peer, message *wire.Control) {
-	for _, r := range h.ListReplicas() {
-		r.post(func(now time.Time) { r.core.HandleControl(now, from, message) })
-	}
-}
-
-func (h *Host) handleRejection(by wire.Peer, refusal *wire.Error) {
-	for _, r := range h.ListReplicas() {
-		r.post(func(now time.Time) { r.core.HandleRejection(now, by, refusal) })
-	}
 }
 
 // GetCredentials returns the node's certificate.

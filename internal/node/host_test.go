@@ -61,7 +61,7 @@ func (h *Host) announceOtherLogs() {
 		if view == nil {
 			continue
 		}
-		announce := &wire.Announce{Nonce: wire.Nonce{Boot: h.boot, Count: uint64(clock.Now().Sub(h.startedAt))}}
+		announce := &wire.Announce{Nonce: wire.Nonce{Boot: h.GetDefaultReplica().GetStatus().Report.Process.Boot, Count: uint64(clock.Now().Sub(h.startedAt))}}
 		for log := range ids.LogID(len(h.ListReplicas()) - 1) {
 			configuration := view.Configuration
 			configuration.Log, configuration.Epoch = log+1, view.Epoch+otherEpochOffset
@@ -179,15 +179,6 @@ func TestEveryReplicaLearnsTheClustersRecord(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the other replica has the record", func() bool {
 		return next.Equal(&n.selectLog(1).GetConfiguration().Cluster)
 	})
-}
-
-func TestEachOpeningOfAReplicaHasItsOwnIncarnation(t *testing.T) {
-	n := startNode(t)
-	n.stop()
-	getProcess := func(r *Replica) topology.Process { return r.core.GetStatus(clock.Now()).Report.Process }
-	first, second := getProcess(n.Replica), getProcess(n.newReplica(n.GetLog(), n.core.GetIdentity(), nil))
-	require.Equal(t, "boot ID", second.Boot, first.Boot)
-	require.Equal(t, "whether the openings are the same", second.IsSameOpening(first), false)
 }
 
 // hasJournaledLogs reports whether every log has saved records in the journal alone.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/pki"
@@ -20,6 +21,11 @@ func (h *Host) resolveLog(_ *pki.Identity, log ids.LogID) (*Replica, *wire.Error
 // newAbsenceError does not say that log is unknown, which only the witnesses can.
 func (h *Host) newAbsenceError(log ids.LogID) *wire.Error {
 	refusal := wire.NewError(wire.CodeNoReplica, "%s has no replica of the log with ID %d", h.process.Name, log)
+	for _, failure := range h.ListFailedReplicas() {
+		if failure.Log == log {
+			refusal.Message = fmt.Sprintf("the replica of the log %q on %s has stopped: %s", failure.Name, h.process.Name, failure.Reason)
+		}
+	}
 	refusal.Log = log
 	return refusal
 }

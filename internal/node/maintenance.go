@@ -48,7 +48,7 @@ func (h *Host) runMaintenance() {
 		}
 		startedAt := time.Now()
 		h.suspendIdleLogs()
-		more, err := h.store.Maintain()
+		more, err := h.storage.Store.Maintain()
 		if err != nil && time.Since(loggedAt) >= maintenanceErrorInterval {
 			h.logger.Error("log maintenance failed", "error", err)
 			loggedAt = time.Now()
@@ -68,7 +68,7 @@ func (h *Host) suspendIdleLogs() {
 	uptime := clock.Now().Sub(h.startedAt)
 	for _, r := range h.ListReplicas() {
 		if state := r.disk.Log.GetState(); state.Stored == state.End && uptime-time.Duration(r.changedAt.Load()) >= h.idleLogTimeout {
-			_ = r.disk.Log.Suspend() // An error is final, so Maintain returns it.
+			_ = r.disk.Log.Suspend() // An error is final, so Maintain finds it.
 		}
 	}
 }

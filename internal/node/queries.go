@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -40,7 +41,11 @@ func (r *Replica) GetBounds(ctx context.Context) (wire.Bounds, error) {
 
 // GetStatus describes the node to an operator.
 func (r *Replica) GetStatus() wire.NodeStatus {
-	return queryReplica(r, r.core.GetStatus)
+	status := queryReplica(r, r.core.GetStatus)
+	if failures := r.host.ListFailedReplicas(); r.GetLogID() == ids.DefaultLog {
+		status.FailedReplicas = failures[:min(len(failures), wire.MaxFailedReplicas)]
+	}
+	return status
 }
 
 // queryReplica returns the result of an event. Once the committer has stopped, it runs that itself.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/frames"
+	"github.com/epochlog/epochlog/internal/node/hostcore"
 	"github.com/epochlog/epochlog/internal/node/links"
 	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/node/replication"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -31,9 +31,16 @@ type Replica struct {
 	// lifetime ends when the replica closes.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
+	// workers holds the calls of useFiles.
+	workers workerGroup
+	// nextScrubAt belongs to the scrub, and is zero until that has seen the replica serve.
+	nextScrubAt time.Time
 
 	// Only the committer uses these fields.
-	core *replication.Node
+	opened *hostcore.Replica
+	core   *replication.Node
+	// name is its key in replicaTable.byName.
+	name string
 	// isActive is true while the replica is in committer.active.
 	isActive bool
 	// isAwaited is true while committer.awaitedCount includes it.
@@ -54,31 +61,19 @@ type Replica struct {
 	locationChanged wait.Broadcast
 }
 
-func (h *Host) newReplica(log *wal.Log, identity replication.Identity, cluster *topology.Cluster) *Replica {
-	process := h.process
-	r := &Replica{host: h, disk: replication.Disk{Log: log, Identities: h.identities, Archive: h.newArchiveAccess(log)}, stopYielding: func() {}}
+func (h *Host) newReplica(now time.Time, opened *hostcore.Replica) *Replica {
+	log := opened.Log
+	r := &Replica{host: h, opened: opened, core: opened.Node, stopYielding: func() {}}
+	opened.Shell = r
 	r.lifetime, r.cancel = context.WithCancelCause(h.lifetime)
-	r.core = replication.NewNode(replication.Options{
-		Self:               wire.Endpoint{Name: process.Name, Address: process.Address},
-		Boot:               h.boot,
-		Disk:               h.identities.GetDiskID(),
-		Identity:           identity,
-		Incarnation:        h.incarnations[log.GetID()],
-		Cluster:            cluster,
-		Witnesses:          process.Witnesses,
-		Log:                log,
-		SavedPointInterval: savedPointInterval,
-		StripeBytes:        stripeBytes,
-		DeviceID:           identifyDisk(process.DataDirectory),
-		Logger:             h.logger,
-	}, h.startedAt)
-	h.incarnations[log.GetID()]++
+	r.disk = replication.Disk{Log: log, Identities: h.storage.Identities, Archive: h.newArchiveAccess(r.lifetime, log)}
+	r.changedAt.Store(int64(now.Sub(h.startedAt)))
 	r.linkEnd = links.Replica{
 		Machine: linkMachine{r}, Log: log.GetID(),
 		Encoder: &frames.Encoder{Log: log, IsDiskShared: h.bandwidth.Disk.IsContended},
 	}
 	r.reader = reads.NewService(r, log, h.readLimits, h.metrics.reads)
-	r.publish(h.startedAt, true)
+	r.publish(now, true)
 	return r
 }
 

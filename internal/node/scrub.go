@@ -22,35 +22,27 @@ const (
 // runScrub rereads the logs, one at a time, so that damage is found and repaired while the
 // other members still have that range.
 func (h *Host) runScrub() {
-	logs, nextPassAt := h.store.ListLogs(), map[*wal.Log]time.Time{}
 	storeStates := func() {
-		for _, log := range logs {
-			h.logScrubError(log.StoreScrubState())
+		for _, r := range h.ListReplicas() {
+			r.runScrubStep(r.disk.Log.StoreScrubState)
 		}
 	}
 	defer storeStates()
 	var storedAt time.Time
 	for pause := scrubStepPause; wait.Sleep(h.lifetime, pause) == nil; {
-		var due *wal.Log
-		for _, log := range logs {
-			// A node with known damage is not appointed, so damage in old history that is
-			// found before it serves could leave a restarted cluster without a primary.
-			if passAt, hasStarted := nextPassAt[log]; !hasStarted && h.FindReplica(log.GetID()).isServing() {
-				h.logScrubError(log.RecheckDamage())
-				nextPassAt[log] = time.Now()
-			} else if hasStarted && time.Now().After(passAt) && (due == nil || passAt.Before(nextPassAt[due])) {
-				due = log
-			}
-		}
+		due, hasUnstarted := h.selectScrubbedReplica()
 		if pause = scrubStepPause; due != nil {
 			if h.bandwidth.Disk.Acquire(h.lifetime, traffic.ClassScrub, scrubStepBytes) != nil {
 				return
 			}
-			passComplete, err := due.Scrub(scrubStepBytes)
-			if h.logScrubError(err); passComplete {
-				nextPassAt[due] = time.Now().Add(scrubPassPause)
-			}
-		} else if len(nextPassAt) == len(logs) {
+			due.runScrubStep(func() error {
+				passComplete, err := due.disk.Log.Scrub(scrubStepBytes)
+				if passComplete {
+					due.nextScrubAt = time.Now().Add(scrubPassPause)
+				}
+				return err
+			})
+		} else if !hasUnstarted {
 			pause = scrubStateInterval // Between passes the state is still stored, because repairs change it too.
 		}
 		if time.Since(storedAt) >= scrubStateInterval {
@@ -60,13 +52,36 @@ func (h *Host) runScrub() {
 	}
 }
 
+// selectScrubbedReplica returns the replica whose pass has been due for longest, or nil.
+func (h *Host) selectScrubbedReplica() (due *Replica, hasUnstarted bool) {
+	now := time.Now()
+	for _, r := range h.ListReplicas() {
+		switch {
+		case !r.nextScrubAt.IsZero():
+			if now.After(r.nextScrubAt) && (due == nil || r.nextScrubAt.Before(due.nextScrubAt)) {
+				due = r
+			}
+		// A node with known damage is not appointed, so damage in old history that is
+		// found before it serves could leave a restarted cluster without a primary.
+		case r.isServing():
+			r.runScrubStep(r.disk.Log.RecheckDamage)
+			r.nextScrubAt, hasUnstarted = now, true
+		default:
+			hasUnstarted = true
+		}
+	}
+	return due, hasUnstarted
+}
+
 func (r *Replica) isServing() bool {
 	return r.GetReadView().CheckRequest(&wire.ReadRequest{}) == nil
 }
 
-// logScrubError omits a full disk, which status reports.
-func (h *Host) logScrubError(err error) {
-	if err != nil && !errors.Is(err, wal.ErrNoSpace) {
-		h.logger.Error("scrub failed", "error", err)
-	}
+// runScrubStep logs no full disk, which status reports.
+func (r *Replica) runScrubStep(step func() error) {
+	r.useFiles(func() {
+		if err := step(); err != nil && !errors.Is(err, wal.ErrNoSpace) {
+			r.host.logger.Error("scrub failed", "log_id", r.GetLogID(), "error", err)
+		}
+	})
 }

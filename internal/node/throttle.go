@@ -22,15 +22,15 @@ func (r *Replica) scheduleFlush(requests []*replication.DiskRequest) {
 		case request.MayYield:
 			r.stopYielding()
 			var ctx context.Context
-			ctx, r.stopYielding = context.WithCancel(r.host.lifetime)
+			ctx, r.stopYielding = context.WithCancel(r.lifetime)
 			throttle := r.host.bandwidth.NewWriteThrottle(ctx, traffic.ClassStandby)
 			request.Throttle, throttle.WaitTime = throttle, &request.YieldTime
 		case request.Kind == replication.DiskStore:
 			request.Throttle = traffic.StoreThrottle{Limiters: r.host.bandwidth, MinPieceBytes: int(request.ByteCount) / maxStorePieces}
 		case request.Kind == replication.DiskPrepareRepair:
-			request.Throttle = r.host.bandwidth.NewWriteThrottle(r.host.lifetime, traffic.ClassMaintenance)
+			request.Throttle = r.host.bandwidth.NewWriteThrottle(r.lifetime, traffic.ClassMaintenance)
 		case request.Kind == replication.DiskVerify:
-			request.Throttle = r.host.bandwidth.NewReadThrottle(r.host.lifetime, traffic.ClassScrub)
+			request.Throttle = r.host.bandwidth.NewReadThrottle(r.lifetime, traffic.ClassScrub)
 		}
 	}
 	if r.core.IsFlushAwaited() {

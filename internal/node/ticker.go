@@ -20,9 +20,12 @@ func (h *Host) startTicker() {
 
 func (h *Host) tickReplicas(now time.Time) {
 	h.nextTickAt = now.Add(time.Hour)
-	for _, r := range h.ListReplicas() {
+	h.hostCore.Tick(now)
+	h.advanceTicker(now, now.Add(h.hostCore.GetTickInterval()))
+	for _, r := range h.running {
 		if r.nextTickAt.Sub(now) < replication.TickInterval/2 { // The timer has another clock than now.
-			r.startEvent().Tick(now)
+			r.startEvent()
+			h.hostCore.TickReplica(now, r.opened)
 			r.noteLogChanges(now)
 			r.scheduleTick(now, r.core.GetTickInterval())
 		}

@@ -31,7 +31,7 @@ func TestIsolatedNodeIgnoresAWitnessThatWasNeverAdded(t *testing.T) {
 		sender := c.witnesses[0].getPeer()
 		sender.Name = "spare"
 		node := c.n6.getNode()
-		node.core.HandleControl(node.readClock(), sender, &wire.Control{Announce: &polled})
+		node.hostCore.HandleControl(node.readClock(), sender, &wire.Control{Announce: &polled})
 		c.require(node.core.GetConfiguration().Epoch < later.Epoch, "the node adopted the epoch of a non-member")
 		heal()
 	})

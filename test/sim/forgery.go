@@ -49,7 +49,7 @@ func (s *logSimulation) offerForgery(forger, target *host, known *topology.View)
 	now, peer := target.process.readClock(), wire.Peer{Endpoint: forger.Endpoint, IsWitness: forger.kind == kindWitness}
 	announce := wire.NewAnnounce(&forged)
 	if n := s.getNode(target); n != nil {
-		n.core.HandleControl(now, peer, &wire.Control{Announce: announce})
+		n.hostCore.HandleControl(now, peer, &wire.Control{Announce: announce})
 		for _, message := range []wire.Message{announce, &wire.Attach{Configuration: &forged.Configuration, Cluster: &forged.Cluster}} {
 			if forger.kind == kindNode {
 				n.core.HandleMessage(now, n.acceptDeadLink(forger.Name), message)

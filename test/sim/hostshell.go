@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/hostcore"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -10,11 +11,14 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
-// hostShell is the process of a data node. It has what the replicas in process.nodes share.
+// hostShell is the process of a data node. It drives a hostcore.Core by the calling rules of package node.
 type hostShell struct {
 	*process
-	store      *wal.Store
-	identities *replication.IdentityFile
+	hostCore      *hostcore.Core
+	storage       hostcore.Storage
+	sinceCoreTick time.Duration
+	// hasEvents is set when hostCore has given a replica an event.
+	hasEvents bool
 	networkScheduler
 	// secondLog is nil unless parameters.hasSecondLog.
 	secondLog *wal.Log
@@ -22,13 +26,13 @@ type hostShell struct {
 
 func startHostShell(started *process) (err error) {
 	s, p := started.sim, &hostShell{process: started}
-	p.store, err = wal.OpenStore(wal.Options{
+	p.storage.Store, err = wal.OpenStore(wal.Options{
 		FS: p.host.disk.memory, Directory: dataDirectory, CacheBytes: s.cacheBytes, ReserveBytes: s.reserveBytes, JournalBytes: s.journalBytes,
 	})
 	if err != nil {
 		return err
 	}
-	p.identities, err = replication.LoadIdentity(p.store, clusterID, p.host.Name, ids.DiskID("disk-"+p.boot))
+	p.storage.Identities, err = replication.LoadIdentity(p.storage.Store, clusterID, p.host.Name, ids.DiskID("disk-"+p.boot))
 	if err != nil || p.hasEnded {
 		return err
 	}
@@ -39,12 +43,70 @@ func startHostShell(started *process) (err error) {
 		p.repeat(300*time.Millisecond, func() { p.nodes[0].changeSecondLog() })
 	}
 	p.scheduler = traffic.NewScheduler(traffic.Network)
-	// The incarnation is not 0, so that code which drops it fails.
-	if err := p.openNode(p.store.ListLogs()[0], ids.Incarnation(p.host.startCount)); err != nil {
+	logs, err := p.storage.LoadLogs(p.boot)
+	if err != nil || p.hasEnded {
 		return err
 	}
+	p.hostCore = hostcore.NewCore(hostcore.Options{
+		Replica: replication.Options{
+			Self:               p.host.Endpoint,
+			Boot:               p.boot,
+			Disk:               p.storage.Identities.GetDiskID(),
+			SavedPointInterval: s.stateStorageInterval,
+			StripeBytes:        s.stripeBytes,
+			CreditBytes:        s.creditBytes,
+			Logger:             s.newLogger(p.host),
+		},
+		Seeds:    p.host.getSeeds(),
+		Activate: func(*hostcore.Replica) { p.hasEvents = true },
+	}, selectElements(logs, func(log hostcore.StoredLog) bool { return log.ID != secondLogID }), p.readClock())
+	p.handleCoreOutput()
+	p.repeat(replication.TickInterval, p.tickCore)
 	p.shell = p
 	return nil
+}
+
+// tickCore skips ticks while the host is idle, as package node does.
+func (p *hostShell) tickCore() {
+	if p.sinceCoreTick += replication.TickInterval; p.sinceCoreTick >= p.hostCore.GetTickInterval() {
+		p.sinceCoreTick = 0
+		p.hostCore.Tick(p.readClock())
+	}
+}
+
+func (p *hostShell) handleCoreOutput() {
+	ready := p.hostCore.TakeReady(p.readClock())
+	if p.exitOnError(ready.Halt); p.hasEnded {
+		return
+	}
+	for _, opened := range ready.Opened {
+		p.openNode(opened)
+	}
+	for _, stopped := range ready.Stopped {
+		stopped.Shell.(*nodeShell).isStopped = true
+	}
+	for _, control := range ready.Controls {
+		p.sendControl(control.To, control.Message)
+	}
+	if job := ready.Job; job != nil {
+		for _, stopped := range job.Stopped {
+			stopped.Shell.(*nodeShell).close()
+		}
+		p.scheduleSoon(func() { p.executeJob(job) })
+	}
+}
+
+// executeJob is one step, in any call of which the process may crash. It uses the timing of the default log's disk requests.
+func (p *hostShell) executeJob(job *hostcore.Job) {
+	first := p.nodes[0]
+	first.awaitDisk(func() {
+		if first.isInsideFlush { // The store's first job waits for a mutex that the suspended flush holds.
+			p.schedule(first.drawSyncDuration(), func() { p.executeJob(job) })
+			return
+		}
+		job.Execute(&p.storage)
+		p.schedule(first.drawSyncDuration(), func() { p.hostCore.HandleJob(p.readClock(), job) })
+	})
 }
 
 // listOpenNodes returns the replicas that are running.
@@ -53,26 +115,36 @@ func (p *hostShell) listOpenNodes() []*nodeShell {
 }
 
 func (p *hostShell) handleControl(from *host, message *wire.Control) {
+	p.hostCore.HandleControl(p.readClock(), from.getPeer(), message)
 	for _, n := range p.listOpenNodes() {
-		n.handleControl(from, message)
+		if announce := message.Announce; announce != nil && announce.FindLog(n.sim.id) != nil {
+			if n.checkState(); n.getStatus().Report.Confirmed {
+				n.checkMembership("calls its membership confirmed")
+			}
+		}
 	}
 }
 
-// finishStep acts on the replicas' output once the checks have seen the step. Sometimes
+// finishStep acts on the output once the checks have seen the step. Sometimes
 // it lets more events come first, as a busy host does.
 func (p *hostShell) finishStep() {
-	isPostponed := p.host.streams.wakeups.drawChance(0.05)
-	for _, n := range p.nodes {
-		switch {
-		case n.hasEnded:
-		case isPostponed:
+	if p.host.streams.wakeups.drawChance(0.05) {
+		for _, n := range p.listOpenNodes() {
 			n.checkState()
-		default:
-			n.handleReady()
 		}
-	}
-	if isPostponed {
 		p.scheduleSoon(func() {})
+		return
+	}
+	for p.hasEvents = true; p.hasEvents && !p.hasEnded; {
+		p.hasEvents = false
+		for _, n := range p.nodes {
+			if !n.hasEnded {
+				n.handleReady()
+			}
+		}
+		if !p.hasEvents && !p.hasEnded {
+			p.handleCoreOutput()
+		}
 	}
 }
 

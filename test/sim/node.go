@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/frames"
+	"github.com/epochlog/epochlog/internal/node/hostcore"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -20,8 +21,11 @@ type nodeShell struct {
 	incarnation ids.Incarnation
 	// hasEnded is true once the replica is closed, or its process has ended.
 	hasEnded bool
-	core     *replication.Node
-	log      *wal.Log
+	// isStopped is true from its halt or removal on.
+	isStopped bool
+	opened    *hostcore.Replica
+	core      *replication.Node
+	log       *wal.Log
 	flusher
 	disk             replication.Disk
 	encoder          frames.Encoder
@@ -33,37 +37,31 @@ type nodeShell struct {
 	chargeObservation
 }
 
-// openNode starts the replica of log.
-func (p *hostShell) openNode(log *wal.Log, incarnation ids.Incarnation) error {
+// openNode starts a replica.
+func (p *hostShell) openNode(opened *hostcore.Replica) {
+	log := opened.Log
 	s := p.sim.findLog(log.GetID())
-	identity, err := p.identities.GetIdentity(s.id)
-	if err != nil {
-		return err
+	n := &nodeShell{
+		hostShell: p, sim: s, replica: s.getReplica(p.host), opened: opened, core: opened.Node, incarnation: opened.Incarnation,
+		log: log, encoder: frames.Encoder{Log: log},
 	}
-	n := &nodeShell{hostShell: p, sim: s, replica: s.getReplica(p.host), incarnation: incarnation, log: log, encoder: frames.Encoder{Log: log}}
-	n.disk = replication.Disk{Log: log, Identities: p.identities, Archive: n.newArchiveAccess()}
-	n.core = replication.NewNode(replication.Options{
-		Self:               p.host.Endpoint,
-		Boot:               p.boot,
-		Disk:               p.identities.GetDiskID(),
-		Identity:           identity,
-		Incarnation:        incarnation,
-		Cluster:            identity.ClusterRecord,
-		Witnesses:          p.host.getSeeds(),
-		Log:                log,
-		SavedPointInterval: s.stateStorageInterval,
-		StripeBytes:        s.stripeBytes,
-		CreditBytes:        s.creditBytes,
-		Logger:             s.newLogger(p.host),
-	}, p.readClock())
-	p.nodes, n.replica.node, s.openings[opening{p.boot, incarnation}] = append(p.nodes, n), n, n
+	n.disk = replication.Disk{Log: log, Identities: p.storage.Identities, Archive: n.newArchiveAccess()}
+	opened.Shell, p.hasEvents = n, true
+	p.nodes, n.replica.node, s.openings[opening{p.boot, n.incarnation}] = append(p.nodes, n), n, n
 	n.checkRecovery()
 
 	n.repeat(replication.TickInterval, n.tick)
 	n.repeat(s.scrubInterval, n.scrubLog)
-	n.scheduleSoon(n.maintainLog)
+	if s.id == ids.DefaultLog {
+		n.scheduleSoon(n.maintainLog)
+	}
 	n.scheduleSoon(n.recheckDamage)
-	return nil
+}
+
+// close ends a replica that has stopped, and has no disk request left.
+func (n *nodeShell) close() {
+	n.hasEnded = true
+	n.stopFlusher()
 }
 
 // bindEvent returns an event that does nothing once the replica is closed.
@@ -91,9 +89,9 @@ func (n *nodeShell) getDisk() *diskLog { return n.replica.getDisk() }
 
 // tick skips ticks while the node is idle, as package node does.
 func (n *nodeShell) tick() {
-	if n.sinceTick += replication.TickInterval; n.sinceTick >= n.core.GetTickInterval() {
+	if n.sinceTick += replication.TickInterval; n.sinceTick >= n.core.GetTickInterval() && !n.isStopped {
 		n.sinceTick = 0
-		n.core.Tick(n.readClock())
+		n.hostCore.TickReplica(n.readClock(), n.opened)
 		n.checkState()
 		n.checkHolds()
 		n.checkChargedLog()
@@ -107,20 +105,17 @@ func (n *nodeShell) releaseResources() {
 	_ = n.log.Close() // Its files were closed when the process ended.
 }
 
-func (n *nodeShell) handleControl(from *host, message *wire.Control) {
-	n.core.HandleControl(n.readClock(), from.getPeer(), message)
-	if message.Announce != nil && !n.hasEnded {
-		if n.checkState(); n.getStatus().Report.Confirmed {
-			n.checkMembership("calls its membership confirmed")
-		}
-	}
-}
-
 func (n *nodeShell) handleReady() {
 	ready := &n.ready
 	defer ready.Reset()
 	n.core.TakeReady(n.readClock(), ready)
-	if n.exitOnError(ready.Halt); n.hasEnded {
+	n.hostCore.HandleOutput(n.readClock(), n.opened, ready)
+	if n.sim.id == ids.DefaultLog {
+		n.exitOnError(ready.Halt)
+	} else if ready.Halt != nil && !n.isExplainedByDisk(ready.Halt) {
+		n.sim.fail(checkNoHalt, "log %d on %s halted: %v", n.sim.id, n.boot, ready.Halt)
+	}
+	if n.hasEnded {
 		return
 	}
 	n.checkState()
@@ -141,14 +136,11 @@ func (n *nodeShell) handleReady() {
 		n.startDiskRequest(request)
 	}
 	n.scheduleBandwidth(ready)
-	for _, control := range ready.Controls {
-		for _, change := range control.Message.Propose {
-			if change.Kind == topology.KindSetCommitSet {
-				n.sim.recordProposal(&change)
-				n.proposalEpoch = change.IfEpoch
-			}
+	for _, change := range ready.Proposals {
+		if change.Kind == topology.KindSetCommitSet {
+			n.sim.recordProposal(&change)
+			n.proposalEpoch = change.IfEpoch
 		}
-		n.sendControl(control.To, control.Message)
 	}
 	for _, result := range ready.Results {
 		result.Caller.(*nodeAppend).resolve(result.AppendResult)

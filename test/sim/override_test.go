@@ -65,7 +65,7 @@ func TestNodeIgnoresAConfigurationThatAnOverrideAbandoned(t *testing.T) {
 		c.waitForWrites()
 		abandoned.Epoch = c.getNewest().Epoch + 100
 		primary := c.getPrimaryHost().getNode()
-		primary.core.HandleControl(primary.readClock(), c.witnesses[0].getPeer(), &wire.Control{Announce: wire.NewAnnounce(&abandoned)})
+		primary.hostCore.HandleControl(primary.readClock(), c.witnesses[0].getPeer(), &wire.Control{Announce: wire.NewAnnounce(&abandoned)})
 		c.require(primary.core.GetConfiguration().Epoch < abandoned.Epoch, "the primary adopted the abandoned epoch %d", abandoned.Epoch)
 	})
 }
@@ -84,7 +84,7 @@ func TestPrimarySavesNothingUntilTheWitnessesRejectASeparateOverride(t *testing.
 				}
 				announce := func() {
 					recipient.runStep(func() {
-						recipient.core.HandleControl(recipient.readClock(), c.witnesses[0].getPeer(), &wire.Control{Announce: wire.NewAnnounce(&separate)})
+						recipient.hostCore.HandleControl(recipient.readClock(), c.witnesses[0].getPeer(), &wire.Control{Announce: wire.NewAnnounce(&separate)})
 					})
 				}
 				applyToEach(c.witnesses, (*host).killProcess)

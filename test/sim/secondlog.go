@@ -22,7 +22,7 @@ type secondLogContent struct {
 
 // openSecondLog checks the recovered log, unless a fault may have cost the disk data.
 func (n *hostShell) openSecondLog() (err error) {
-	if n.secondLog, err = n.store.CreateLog(secondLogID); err != nil || n.hasEnded {
+	if n.secondLog, err = n.storage.Store.CreateLog(secondLogID); err != nil || n.hasEnded {
 		return err
 	}
 	d, end := n.host.disk, n.secondLog.GetState().End.Position

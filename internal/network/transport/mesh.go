@@ -55,6 +55,7 @@ func NewMesh(dialer *Dialer, handlers MeshHandlers) *Mesh {
 // Send queues message, which it does not retain. It never blocks or calls a handler. The
 // message is dropped if the queue is full or the endpoint cannot be reached. One above
 // maxWholeBytes lets later ones pass it, and is dropped while another is in transit.
+// Probes and their replies have a queue of their own, which is served first.
 func (m *Mesh) Send(endpoint wire.Endpoint, message *wire.Control) {
 	frame := message.AppendFrame(nil)
 	m.mutex.Lock()
@@ -68,7 +69,7 @@ func (m *Mesh) Send(endpoint wire.Endpoint, message *wire.Control) {
 		m.links[endpoint] = outbound
 		m.goroutines.Go(func() { outbound.run(m.ctx) })
 	}
-	outbound.enqueueFrame(frame)
+	outbound.enqueueFrame(frame, message.Probe != nil || message.ProbeReply != nil)
 }
 
 // ServeConn is the handler of wire.ServiceControl.

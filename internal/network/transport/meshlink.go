@@ -49,6 +49,8 @@ type link struct {
 	mesh     *Mesh
 	endpoint wire.Endpoint
 	queue    chan queuedFrame
+	// urgent holds the probes and their replies. They pass the others, and no other displaces one.
+	urgent chan queuedFrame
 	// large holds the next message that is sent in parts.
 	large chan queuedFrame
 	wake  chan struct{}
@@ -69,17 +71,20 @@ type dialResult struct {
 func newLink(mesh *Mesh, endpoint wire.Endpoint) *link {
 	return &link{
 		mesh: mesh, endpoint: endpoint,
-		queue: make(chan queuedFrame, maxQueuedFrames), large: make(chan queuedFrame, 1), wake: make(chan struct{}, 1),
+		queue: make(chan queuedFrame, maxQueuedFrames), urgent: make(chan queuedFrame, maxQueuedFrames),
+		large: make(chan queuedFrame, 1), wake: make(chan struct{}, 1),
 	}
 }
 
 // enqueueFrame makes room by dropping the oldest frame. The caller holds the mesh's mutex, so
 // no other sender can take that room.
-func (l *link) enqueueFrame(frame []byte) {
+func (l *link) enqueueFrame(frame []byte, isUrgent bool) {
 	l.lastSend = time.Now()
 	queue := l.queue
 	if len(frame) > maxWholeBytes {
 		queue = l.large
+	} else if isUrgent {
+		queue = l.urgent
 	}
 	if len(queue) == cap(queue) {
 		dropFrame(queue)
@@ -144,11 +149,14 @@ func (l *link) reportRefusal(err error, dialedAt time.Time) {
 // runConnection dials, and sends until the connection fails. It reports whether the peer
 // answered a keepalive.
 func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) {
-	staleCount, dialedAt := len(l.queue), time.Now()
+	staleCount, staleUrgentCount, dialedAt := len(l.queue), len(l.urgent), time.Now()
 	conn, handshakeDuration, err := l.dialEndpoint(ctx)
 	if err != nil {
 		for range staleCount {
 			dropFrame(l.queue)
+		}
+		for range staleUrgentCount {
+			dropFrame(l.urgent)
 		}
 		l.reportRefusal(err, dialedAt)
 		return false, err
@@ -266,14 +274,21 @@ func (l *link) writeFrames(ctx context.Context, conn *Conn, replies *replyMonito
 // waitForFrame returns the next frame to write, which is nil if only a keepalive is due.
 func (l *link) waitForFrame(ctx context.Context, timer *time.Timer, replies *replyMonitor, unsent *[]byte) (frame []byte, isOpen bool) {
 	for {
-		large, answered := l.large, replies.answered
+		queue, large, answered := l.queue, l.large, replies.answered
+		if len(l.urgent) > 0 {
+			queue = l.urgent
+		}
 		if *unsent == nil {
 			answered = nil
-		} else if large = nil; len(l.queue) == 0 && replies.getOwedCount() < maxOwedParts {
+		} else if large = nil; len(queue) == 0 && replies.getOwedCount() < maxOwedParts {
 			return l.takePart(unsent), true
 		}
 		select {
-		case queued := <-l.queue:
+		case queued := <-queue:
+			if time.Since(queued.queuedAt) < maxQueuedAge {
+				return queued.frame, true
+			}
+		case queued := <-l.urgent:
 			if time.Since(queued.queuedAt) < maxQueuedAge {
 				return queued.frame, true
 			}

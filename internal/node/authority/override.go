@@ -37,7 +37,7 @@ func (p *Peers) DetectOtherOverride(now time.Time, offered *topology.View) bool 
 	}
 	p.hasSeenOtherOverride = true
 	if !isKnown && p.conflict == nil && !slices.Contains(p.rejectedTerms, offered.ForcedTerm) {
-		p.conflict, p.conflictTime, p.polledAt = offered, now, time.Time{}
+		p.conflict, p.conflictTime = offered, now
 	}
 	return true
 }

@@ -5,23 +5,49 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-func (n *Node) hasAttachedLink() bool {
-	return n.follower.link != nil || n.primary != nil && slices.ContainsFunc(n.primary.standbys, func(s *standby) bool { return s.attached })
+// IsFollowing reports whether a primary has attached.
+func (n *Node) IsFollowing() bool { return n.follower.link != nil }
+
+// HasAttachedLink reports whether a primary or a standby has attached.
+func (n *Node) HasAttachedLink() bool {
+	return n.IsFollowing() || n.primary != nil && slices.ContainsFunc(n.primary.standbys, func(s *standby) bool { return s.attached })
 }
 
-// HandleRejection handles the error with which an authenticated peer ended a connection.
-func (n *Node) HandleRejection(now time.Time, by wire.Peer, refusal *wire.Error) {
-	if !n.halted && n.peers.RecordRevocation(by, refusal.RevokedEpoch) {
+// IsConfirmed reports whether a linearizable read has given the node its record.
+func (n *Node) IsConfirmed() bool { return n.peers.IsConfirmed() }
+
+// IsMember reports whether the node is confirmed, and acts as a member of its log.
+func (n *Node) IsMember() bool { return n.member != nil }
+
+// RequireConfirmation makes the node give up its role until a later linearizable read.
+func (n *Node) RequireConfirmation(now time.Time) {
+	if n.peers.RequireConfirmation(now); n.member != nil {
 		n.assumeRole(now)
 	}
 }
 
+// SetExclusion says why the host may be a member of no log, or is empty.
+func (n *Node) SetExclusion(now time.Time, reason string) {
+	if n.exclusion != reason { // Otherwise a primary would end its proposal.
+		n.exclusion = reason
+		n.assumeRole(now)
+	}
+}
+
+// GetRemovalReason is empty unless the newest known configuration excludes this node, and no override has abandoned that.
+func (n *Node) GetRemovalReason() string {
+	if !n.isRemoved() || n.peers.IsAbandoned() {
+		return ""
+	}
+	return n.explainNonMembership()
+}
+
 // handleNonMemberMessage tells a removed primary of its removal. The sender may instead be
-// newer than this node's configuration, so an isolated node asks the witnesses that it names.
+// newer than this node's configuration, so an isolated host asks the witnesses that it names.
 func (n *Node) handleNonMemberMessage(now time.Time, link *Link, message wire.Message) {
 	attach, isAttach := message.(*wire.Attach)
 	if isAttach && attach.Configuration != nil && attach.Configuration.Log == n.log.GetID() {
@@ -29,10 +55,8 @@ func (n *Node) handleNonMemberMessage(now time.Time, link *Link, message wire.Me
 			link.send(wire.NewAnnounce(n.view))
 			return
 		}
-		if cluster := attach.Cluster; cluster != nil && n.peers.IsIsolated() && len(cluster.Witnesses) <= topology.MaxWitnesses {
-			for _, witness := range cluster.Witnesses {
-				n.sendControl(wire.Endpoint{Name: witness.Name, Address: witness.Address}, n.newPoll(wire.Nonce{}))
-			}
+		if n.log.GetID() == ids.DefaultLog {
+			n.ready.UnverifiedCluster = attach.Cluster
 		}
 	}
 	if isAttach && n.GetConfiguration() == nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// HandleCluster replaces the cluster's record with the latest Ready.Cluster of the host's replica of ids.DefaultLog.
+// HandleCluster replaces the cluster's record with the result of GetCluster of the host's replica of ids.DefaultLog.
 //
 // It changes no role and ends no proposal. A proposal is conditional on the log's epoch alone, so it can still commit:
 // if the wait set shrank now, the next commit set could lack a saved record.
@@ -16,6 +16,9 @@ func (n *Node) HandleCluster(cluster *topology.Cluster) {
 	n.cluster = cluster
 	n.updateView()
 }
+
+// GetCluster returns the cluster's record, which is empty until one is known. Each change gives another pointer.
+func (n *Node) GetCluster() *topology.Cluster { return n.cluster }
 
 // GetView returns the newest records of the log and of the cluster that the node knows, or nil.
 func (n *Node) GetView() *topology.View { return n.view }
@@ -35,7 +38,7 @@ func (n *Node) adoptRecords(offered *topology.View) {
 		n.updateView()
 		return
 	}
-	n.identity.ClusterRecord, n.ready.Cluster = &offered.Cluster, &offered.Cluster
+	n.identity.ClusterRecord = &offered.Cluster
 	n.HandleCluster(&offered.Cluster)
 }
 
@@ -43,7 +46,7 @@ func (n *Node) adoptRecords(offered *topology.View) {
 // ids.DefaultLog can tell whether a cluster's record was abandoned, so any other waits for its host to supply one.
 func (n *Node) joinRecords(cluster *topology.Cluster, configuration *topology.Configuration) *topology.View {
 	switch {
-	case configuration == nil || configuration.Log != n.log.GetID():
+	case configuration == nil || configuration.Log != n.log.GetID() || configuration.IsDeleted:
 		return nil
 	case configuration.Log == ids.DefaultLog:
 		return topology.NewView(cluster, configuration)
@@ -56,11 +59,6 @@ func (n *Node) joinRecords(cluster *topology.Cluster, configuration *topology.Co
 
 func (n *Node) findOfferedView(announce *wire.Announce) *topology.View {
 	return n.joinRecords(announce.Cluster, announce.FindLog(n.log.GetID()))
-}
-
-// newPoll returns a request for a record of this log that is newer than the node's.
-func (n *Node) newPoll(nonce wire.Nonce) *wire.Control {
-	return &wire.Control{Poll: &wire.Poll{Epochs: wire.Epochs{n.log.GetID(): n.getEpoch()}, Nonce: nonce}}
 }
 
 func (n *Node) getFailureTimeout() time.Duration { return n.cluster.FailureTimeout }

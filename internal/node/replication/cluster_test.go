@@ -16,7 +16,7 @@ import (
 
 const otherLog ids.LogID = 7
 
-var testWitness = wire.Peer{Endpoint: wire.Endpoint{Name: "witness", Address: "witness:1"}, IsWitness: true}
+func countNoContacts(time.Time) int { return 0 }
 
 // hostFixture is the host of n1, the appointed primary of otherLog. n2 is its synchronous standby, n3 another member, and n4 only a node.
 type hostFixture struct {
@@ -50,21 +50,16 @@ func newHostFixture(t *testing.T) *hostFixture {
 func (f *hostFixture) openReplica(incarnation ids.Incarnation, cluster *topology.Cluster) {
 	f.Node = NewNode(Options{
 		Self: wire.Endpoint{Name: "n1", Address: "n1:1"}, Boot: "boot", Incarnation: incarnation, Cluster: cluster,
-		Identity: Identity{Cluster: "cluster", Name: "n1"}, Witnesses: []wire.Endpoint{testWitness.Endpoint},
+		Identity: Identity{Cluster: "cluster", Name: "n1"}, CountContacts: countNoContacts,
 		Log: f.log, Logger: slog.New(slog.DiscardHandler),
 	}, f.now)
 }
 
 // answerPoll passes the node the result of a linearizable read.
 func (f *hostFixture) answerPoll(views ...*topology.View) {
-	announce := wire.NewAnnounce(views...)
-	announce.Nonce.Boot = "boot"
-	f.HandleControl(f.now, testWitness, &wire.Control{Announce: announce})
-}
-
-func (f *hostFixture) takeReady() (ready Ready) {
-	f.TakeReady(f.now, &ready)
-	return ready
+	for _, view := range views {
+		f.HandleAnnouncement(f.now, Announcement{Cluster: &view.Cluster, Configuration: &view.Configuration, ReadTime: f.now})
+	}
 }
 
 func TestOnlyAnEpochOfTheLogEndsAProposal(t *testing.T) {
@@ -116,13 +111,6 @@ func TestReplicaTakesOnlyItsOwnLogsPartOfAMessage(t *testing.T) {
 	require.Equal(t, "the records", *f.GetView(), f.view)
 	require.Equal(t, "whether the replica leads", f.GetLocation().IsPrimary, true)
 	require.Equal(t, "the log of its location", f.GetLocation().Log, otherLog)
-	require.Equal(t, "the cluster's record for the host", f.takeReady().Cluster, nil)
-
-	for log, expectedCount := range map[ids.LogID]int{ids.DefaultLog: 0, otherLog: 2} {
-		f.HandleControl(f.now, testWitness, &wire.Control{Probe: &wire.Probe{Logs: []ids.LogID{log}}})
-		f.HandleControl(f.now, testWitness, &wire.Control{Poll: &wire.Poll{Epochs: wire.Epochs{log: 0}}})
-		require.Equal(t, "count of replies", len(f.takeReady().Controls), expectedCount)
-	}
 }
 
 func TestReplicaWaitsForTheClustersRecordFromItsHost(t *testing.T) {

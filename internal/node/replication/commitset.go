@@ -85,7 +85,7 @@ func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 // canWitnessesCommit reports whether a witness, or the appointment itself, has lately shown that the witnesses can commit.
 // A proposal cannot be withdrawn, so without them it would make writes depend on its candidates too.
 func (p *primary) canWitnessesCommit(now time.Time) bool {
-	return p.node.peers.CountContacts(now) > 0 || now.Sub(p.startedAt) < maxEarlySequencing
+	return p.node.countContacts(now) > 0 || now.Sub(p.startedAt) < maxEarlySequencing
 }
 
 // selectStandbys runs package commitset.
@@ -93,7 +93,7 @@ func (p *primary) selectStandbys(now time.Time) {
 	node := p.node
 	cluster := commitset.Cluster{
 		Configuration: node.GetConfiguration(), FlushTime: node.getFlushTime(now), IsWritable: p.refusal == nil,
-		HasWitnessContact: node.peers.HasWitnessContact(now), TermAge: now.Sub(p.startedAt), IsRestart: p.isRestart,
+		HasWitnessContact: node.countContacts(now) >= node.cluster.GetMajority(), TermAge: now.Sub(p.startedAt), IsRestart: p.isRestart,
 	}
 	for _, s := range p.standbys {
 		s.estimate.Status = commitset.Status{

@@ -1,79 +1,47 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/authority"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// HandleControl handles this log's part of a message from a witness.
-func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Control) {
-	switch {
-	case !from.IsWitness || n.halted:
-	case message.Probe != nil && n.peers.IsMember(from.Name, true):
-		n.handleProbe(now, from.Endpoint, message.Probe)
-	case message.Probe != nil && n.peers.MayIntroduceMembers(from):
-		n.sendControl(from.Endpoint, n.newPoll(wire.Nonce{}))
-	case message.Poll != nil:
-		n.handlePoll(from.Endpoint, message.Poll)
-	case message.Announce != nil && n.peers.IsMember(from.Name, true):
-		n.handleAnnounce(now, message.Announce)
-	case message.Announce != nil && n.peers.MayIntroduceMembers(from) && n.peers.IsEndorsed(from.Name, message.Announce):
-		n.adoptConfiguration(now, n.findOfferedView(message.Announce)) // The node knows no witness that could confirm it.
-	case message.Announce != nil && n.GetConfiguration() == nil && n.peers.IsIsolated() && !n.hasWarnedOfSeeds:
-		n.hasWarnedOfSeeds = true
-		n.logger.Warn("the disk is empty, and no witness of the configuration file answers; if they were replaced, list the current ones under [[witnesses]] and restart", "unlisted_witness", from.Name)
-	}
+// Announcement is one log's part of a message from a current witness.
+type Announcement struct {
+	// Cluster accompanies the record of ids.DefaultLog.
+	Cluster       *topology.Cluster
+	Configuration *topology.Configuration
+	// ReadTime is zero, or precedes the linearizable read that returned the records.
+	ReadTime time.Time
+	// IsHalted is true if a linearizable read found the witnesses halted at the records.
+	IsHalted bool
 }
 
-func (n *Node) handleProbe(now time.Time, from wire.Endpoint, probe *wire.Probe) {
-	if probe.CanCommit {
-		n.peers.RecordContact(now, from.Name)
+// HandleAnnouncement reports whether it has accepted the result of a linearizable read.
+func (n *Node) HandleAnnouncement(now time.Time, announcement Announcement) (isAnswer bool) {
+	offered, readTime := n.joinRecords(announcement.Cluster, announcement.Configuration), announcement.ReadTime
+	if offered == nil || n.halted {
+		return false
 	}
-	if slices.Contains(probe.Logs, n.log.GetID()) {
-		report := wire.LogReport{Log: n.log.GetID(), Report: n.getReport(now), StoredEpoch: n.disk.storedIdentity.getEpoch()}
-		n.sendControl(from, &wire.Control{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Boot: n.boot, Reports: []wire.LogReport{report}}})
-	}
-}
-
-func (n *Node) handlePoll(from wire.Endpoint, poll *wire.Poll) {
-	switch knownEpoch, isAsked := poll.Epochs[n.log.GetID()]; {
-	case !isAsked:
-	case knownEpoch < n.getEpoch():
-		// Witnesses whose disks were rolled back recover the configuration this way, or learn of their removal.
-		announce := wire.NewAnnounce(n.view)
-		announce.Nonce = poll.Nonce
-		n.sendControl(from, &wire.Control{Announce: announce})
-	case poll.Nonce != (wire.Nonce{}):
-		n.sendControl(from, &wire.Control{Announce: &wire.Announce{Nonce: poll.Nonce}})
-	}
-}
-
-func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
-	offered := n.findOfferedView(announce)
-	if offered == nil {
-		return
-	}
-	if announce.IsHalted && n.peers.RecordHalt(offered) {
+	if announcement.IsHalted && n.peers.RecordHalt(offered) {
 		n.assumeRole(now)
 	}
-	if announce.IsHalted {
+	if announcement.IsHalted {
 		n.resolveConflict(now, now, offered)
 	}
-	if announce.Nonce.Boot != n.boot {
+	if readTime.IsZero() {
 		n.learnConfiguration(now, offered)
-		return
+		return false
 	}
 	// The read decides between overrides. If its result is not adopted, that may still be a conflict.
 	if n.adoptConfiguration(now, offered); !n.learnConfiguration(now, offered) {
-		return
+		return false
 	}
-	readTime := n.getStampTime(wire.Stamp(announce.Nonce.Count))
 	n.resolveConflict(now, readTime, offered)
-	if wasAbandoned := n.peers.IsAbandoned(); n.peers.HandleAnswer(offered.Epoch) || wasAbandoned {
+	if wasAbandoned := n.peers.IsAbandoned(); n.peers.HandleAnswer(readTime, offered.Epoch) || wasAbandoned {
 		n.assumeRole(now)
 		if pending := n.follower.pending; pending.link != nil {
 			n.follower.pending = pendingAttach{}
@@ -83,6 +51,41 @@ func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
 	if n.primary != nil && offered.Term == n.primary.term {
 		n.primary.confirmTerm(readTime)
 	}
+	return true
+}
+
+// HandleIntroduction takes the records of an endorsed witness that the host does not know, so that no other could confirm them.
+func (n *Node) HandleIntroduction(now time.Time, announce *wire.Announce) {
+	if !n.halted {
+		n.adoptConfiguration(now, n.findOfferedView(announce))
+	}
+}
+
+// GetReadReason says whether the host should ask the witnesses for a linearizable read of this log.
+func (n *Node) GetReadReason(now time.Time) authority.ReadReason {
+	return n.peers.GetReadReason(n.primary != nil && n.primary.barriers.NeedsWitnesses(now, n.primary.refusal != nil))
+}
+
+// GetLogReport returns the node's part of the reply to a probe.
+func (n *Node) GetLogReport(now time.Time) wire.LogReport {
+	return wire.LogReport{Log: n.log.GetID(), Report: n.getReport(now), StoredEpoch: n.disk.storedIdentity.getEpoch()}
+}
+
+// IsUnfit reports whether the record names this host's process as the primary, although this Node cannot lead.
+func (n *Node) IsUnfit(now time.Time) bool {
+	configuration := n.GetConfiguration()
+	if configuration == nil || configuration.Primary().Boot != n.boot {
+		return false
+	}
+	return configuration.Primary().Incarnation != n.incarnation || !n.isHealthy(now)
+}
+
+// FindLedOffset returns the saved offset of a primary.
+func (n *Node) FindLedOffset() (term ids.Term, offset ids.Offset, isPrimary bool) {
+	if n.primary == nil {
+		return 0, 0, false
+	}
+	return n.primary.term, n.saved.Offset, true
 }
 
 func (n *Node) getReport(now time.Time) topology.Report {
@@ -151,21 +154,6 @@ func (p *primary) proposeChange(change topology.Change) *topology.Change {
 	return &change
 }
 
-func (n *Node) pollWitnesses(now time.Time) {
-	needsConfirmation := n.primary != nil && n.primary.barriers.NeedsWitnesses(now, n.primary.refusal != nil)
-	targets, needsNonce := n.peers.PlanPoll(now, needsConfirmation, n.follower.link != nil, n.hasAttachedLink())
-	var nonce wire.Nonce
-	if needsNonce {
-		nonce = wire.Nonce{Boot: n.boot, Count: uint64(n.getStamp(now))}
-	}
-	for _, target := range targets {
-		n.sendControl(target, n.newPoll(nonce))
-	}
-}
-
 func (n *Node) sendProposal(change topology.Change) {
-	message := &wire.Control{Propose: []topology.Change{change}}
-	for _, endpoint := range n.peers.ListWitnesses() {
-		n.sendControl(endpoint, message)
-	}
+	n.ready.Proposals = append(n.ready.Proposals, change)
 }

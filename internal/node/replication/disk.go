@@ -63,6 +63,8 @@ const (
 	// DiskPrepareRepair writes most of a repair beside the flushes, and takes a Throttle.
 	DiskPrepareRepair
 	DiskRead
+	// DiskReplay reads up to a segment. A host limits how many run at once.
+	DiskReplay
 	// DiskVerify reads log in the background, to find damage.
 	DiskVerify
 	// DiskArchive uses the archive's store, and may take minutes.
@@ -105,6 +107,9 @@ func (r *DiskRequest) Execute(disk *Disk) {
 
 // HandleDiskCompletion reports that request was executed.
 func (n *Node) HandleDiskCompletion(now time.Time, request *DiskRequest) {
+	if n.disk.requestCount--; n.halted {
+		return
+	}
 	if request.Kind == DiskJournal {
 		n.disk.journal.Journal = nil
 		n.finishFlush(now, now.Sub(n.disk.flushStartedAt), request.Err)
@@ -118,6 +123,8 @@ func (n *Node) HandleDiskCompletion(now time.Time, request *DiskRequest) {
 
 // diskState orders the requests that change stored log.
 type diskState struct {
+	// requestCount is the number of requests of any kind that have not completed.
+	requestCount int
 	// write is the one in progress since writeStartedAt, or nil.
 	write          *DiskRequest
 	writeStartedAt time.Time
@@ -157,8 +164,14 @@ type diskState struct {
 	savedStorage     timer
 }
 
+// HasDiskRequests reports whether a request has not completed. A stopped node starts no other.
+func (n *Node) HasDiskRequests() bool { return n.disk.requestCount > 0 }
+
 func (n *Node) startDiskRequest(request *DiskRequest) {
-	n.ready.DiskRequests = append(n.ready.DiskRequests, request)
+	if !n.halted || request.Journal != nil { // The ring has space reserved for that.
+		n.disk.requestCount++
+		n.ready.DiskRequests = append(n.ready.DiskRequests, request)
+	}
 }
 
 // newIdentityRequest only retries after a failure. A node with a full disk must

@@ -24,10 +24,9 @@
 //
 // # The contract with the host
 //
-// A host has one Node for each of its logs. The rules:
+// A host has one Node for each of its logs, and package hostcore speaks to the witnesses for all of them. The rules:
 //
-//  1. The host passes each control message to the replicas that it names, or to all. A replica takes only its own
-//     log's part, and sends messages about that log alone. A message without its log neither confirms nor removes it.
+//  1. The host passes each replica its own log's part of a message. A message without its log neither confirms nor removes it.
 //  2. The log's record arrives in those messages and on links. Only a higher epoch of it changes a role or ends a proposal.
 //  3. The cluster's record arrives apart, through HandleCluster. The host gets it from the replica of the log
 //     `default`, which alone takes it from messages, and stores it in the same write as its own epoch (cluster.go).

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -30,7 +29,7 @@ func (f *kindFixture) takeRequest(kind DiskRequestKind) (write *DiskRequest) {
 		f.node.TakeReady(f.now, &ready)
 		hasRead = false
 		for _, request := range ready.DiskRequests {
-			if request.Kind == DiskRead {
+			if request.Kind == DiskRead || request.Kind == DiskReplay {
 				hasRead = true
 				f.completeRequest(request, nil)
 			} else {
@@ -54,7 +53,7 @@ func (f *kindFixture) completeRequest(request *DiskRequest, err error) {
 func (f *kindFixture) renewTerm() {
 	f.configuration.Epoch++
 	f.configuration.Term = ids.Term(f.configuration.Epoch)
-	f.node.handleAnnounce(f.now, wire.NewAnnounce(new(f.configuration)))
+	f.node.HandleAnnouncement(f.now, Announcement{Cluster: new(f.configuration.Cluster), Configuration: new(f.configuration.Configuration)})
 }
 
 func TestNewTermIsStoredBeforeItsLogUnlessTheDiskRefuses(t *testing.T) {

@@ -41,6 +41,8 @@ type Identity struct {
 	// ArchiveFingerprint tells a store that has lost every object from another one.
 	ArchiveFingerprint string          `json:"archive_fingerprint,omitempty"`
 	DiskReplacement    DiskReplacement `json:"disk_replacement,omitzero"`
+	// Disk, if set, stands for the ID of the data directory, because this log alone has lost its files.
+	Disk ids.DiskID `json:"disk,omitempty"`
 	// ArchiveSuspects holds the failed reads of the node's report, of which no primary may have heard.
 	ArchiveSuspects *wire.ArchiveSuspects `json:"archive_suspects,omitempty"`
 }

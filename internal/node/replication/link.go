@@ -95,12 +95,13 @@ func (n *Node) HandleConnected(link *Link) {
 // HandleMessage handles a message that arrived on link. It does not keep any
 // bytes that the message aliases.
 func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
-	if link.isClosed {
+	if link.isClosed || n.halted {
+		link.close()
 		return
 	}
 	attached := link == n.follower.link || (link.standby != nil && link.standby.attached)
 	// A change of configuration closes the established links of a removed member.
-	if !attached && link != n.follower.source && !n.peers.IsMember(link.Peer.Name, false) {
+	if !attached && link != n.follower.source && !n.peers.IsMember(link.Peer.Name) {
 		n.handleNonMemberMessage(now, link, message)
 		return
 	}
@@ -149,6 +150,6 @@ func (n *Node) HandleClosed(now time.Time, link *Link, cause error) {
 		link.close()
 	}
 	if refusal, found := errors.AsType[*wire.Error](cause); found {
-		n.HandleRejection(now, wire.Peer{Endpoint: link.Peer}, refusal)
+		n.ready.Rejections = append(n.ready.Rejections, Rejection{link.Peer, refusal})
 	}
 }

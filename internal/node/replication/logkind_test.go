@@ -53,10 +53,8 @@ func (f *kindFixture) handleReady() {
 		var ready Ready
 		f.node.TakeReady(f.now, &ready)
 		require.NoError(f.t, ready.Halt)
-		for _, control := range ready.Controls {
-			for _, change := range control.Message.Propose {
-				f.proposal = &change
-			}
+		for _, change := range ready.Proposals {
+			f.proposal = &change
 		}
 		for _, result := range ready.Results {
 			f.result = &result.AppendResult
@@ -76,16 +74,15 @@ func (f *kindFixture) startTerm() {
 	f.configuration.Term, f.configuration.CommitSet = ids.Term(f.configuration.Epoch), []topology.Process{{Member: 1, Boot: boot}}
 	f.node = NewNode(Options{
 		Self: wire.Endpoint{Name: "node", Address: "node:1"}, Boot: boot, Identity: Identity{Cluster: "cluster", Name: "node"},
-		Log: f.log, Logger: slog.New(slog.DiscardHandler),
+		CountContacts: countNoContacts, Log: f.log, Logger: slog.New(slog.DiscardHandler),
 	}, f.now)
 	f.announceConfiguration()
 }
 
 func (f *kindFixture) announceConfiguration() {
 	f.proposal = nil
-	announce := wire.NewAnnounce(new(f.configuration))
-	announce.Nonce.Boot = f.node.boot
-	f.node.handleAnnounce(f.now, announce)
+	view := f.configuration
+	f.node.HandleAnnouncement(f.now, Announcement{Cluster: &view.Cluster, Configuration: &view.Configuration, ReadTime: f.now})
 	f.handleReady()
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/readview"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -23,7 +24,7 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.View) bool {
 		if n.follower.forwardConflict(n.follower.link); n.primary != nil {
 			n.primary.updateRefusal(now)
 		}
-		n.pollWitnesses(now)
+		n.ready.HasNewConflict = true
 	}
 	return false
 }
@@ -94,7 +95,7 @@ func (n *Node) assumeRole(now time.Time) {
 		n.primary.handleConfiguration(now)
 	case !leads || n.follower.isDiscarding || !n.follower.discardRetryTime.IsZero():
 	case n.lastLedTerm == configuration.Term:
-		n.halt(now, fmt.Errorf("%s gave up term %d while its certificate was revoked or its epoch abandoned, and cannot resume it; restart the process", n.self.Name, configuration.Term))
+		n.halt(now, fmt.Errorf("%s gave up term %d while it was excluded or its epoch abandoned, and cannot resume it; restart the process", n.self.Name, configuration.Term))
 	case n.mustCutTail():
 		n.follower.discardLog(configuration.ForcedEnd, "damaged")
 	case n.log.GetState().End.Position == 0 && len(n.log.ListDetached()) > 0:
@@ -117,7 +118,7 @@ func (n *Node) adoptMembership() {
 		return
 	}
 	member := n.GetConfiguration().FindMemberByName(n.self.Name)
-	if member == nil || n.peers.IsRevoked() || n.peers.IsAbandoned() || (member.ID != n.identity.Member && member.Address != n.self.Address) {
+	if member == nil || n.exclusion != "" || n.peers.IsAbandoned() || (member.ID != n.identity.Member && member.Address != n.self.Address) {
 		if wasMember {
 			n.logger.Warn("no longer a member", "reason", n.explainNonMembership())
 		}
@@ -159,13 +160,16 @@ func (n *Node) predatesOverride() bool {
 	return configuration != nil && n.log.GetState().Terms.LastTerm() < configuration.ForcedTerm
 }
 
-// isRemoved reports whether the newest known configuration excludes this node, or a later one refuses its certificate.
+// isRemoved reports whether the newest known configuration excludes this node, or its host is excluded.
 func (n *Node) isRemoved() bool {
 	configuration := n.GetConfiguration()
-	if n.peers.IsConfirmed() || configuration == nil {
-		return n.peers.IsConfirmed() && n.member == nil
+	if n.halted || configuration == nil {
+		return false
 	}
-	return n.peers.IsRevoked() || n.peers.IsAbandoned() || configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
+	if n.peers.IsConfirmed() {
+		return n.member == nil
+	}
+	return n.exclusion != "" || n.peers.IsAbandoned() || configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
 }
 
 func (n *Node) explainNonMembership() string {
@@ -173,13 +177,15 @@ func (n *Node) explainNonMembership() string {
 	if n.peers.IsAbandoned() {
 		return fmt.Sprintf("epoch %d on %s lacks the override that the witnesses follow; see `epochlog status`", configuration.Epoch, n.self.Name)
 	}
-	if n.peers.IsRevoked() {
-		return fmt.Sprintf("the certificate of %s is revoked, so it cannot learn the epochs after %d; unless it was removed, run `epochlog cert renew %[1]s` and install the bundle",
-			n.self.Name, configuration.Epoch)
+	if n.exclusion != "" {
+		return n.exclusion
 	}
 	if member := configuration.FindMemberByName(n.self.Name); member != nil {
 		return fmt.Sprintf("this process at %s is not member %d, which epoch %d names %s at %s",
 			n.self.Address, member.ID, configuration.Epoch, member.Name, member.Address)
+	}
+	if configuration.Log != ids.DefaultLog {
+		return fmt.Sprintf("%s has no replica of the log %q in its epoch %d", n.self.Name, configuration.GetName(), configuration.Epoch)
 	}
 	if tombstone := configuration.FindTombstone(n.self.Name); tombstone != nil {
 		return fmt.Sprintf("%s was removed in epoch %d; to rejoin, run `epochlog standby resync %s`",

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 const (
@@ -41,9 +43,11 @@ type Options struct {
 	Disk ids.DiskID
 	// Identity is the result of IdentityFile.GetIdentity.
 	Identity Identity
-	// Witnesses are asked for the configuration until one is confirmed.
-	Witnesses []wire.Endpoint
-	Log       Log
+	// CountContacts returns the number of voting witnesses that have lately said that they could commit a proposal.
+	CountContacts func(now time.Time) int
+	// HostStartedAt, if set, gives the time slots of all logs the same phase.
+	HostStartedAt time.Time
+	Log           Log
 	// SavedPointInterval is the period at which the saved point is stored.
 	SavedPointInterval time.Duration
 	// StripeBytes is the history that one Transfer asks for, unless a segment is longer.
@@ -55,23 +59,26 @@ type Options struct {
 	Logger   *slog.Logger
 }
 
-// Node is one process of a data node. It is not safe for concurrent use.
+// Node is one opening of a replica. It is not safe for concurrent use.
 type Node struct {
-	self        wire.Endpoint
-	boot        ids.BootID
-	incarnation ids.Incarnation
-	diskID      ids.DiskID
-	peers       *authority.Peers
-	// hasWarnedOfSeeds is true once the node has logged that its file may list no current witness.
-	hasWarnedOfSeeds bool
-	log              Log
-	logger           *slog.Logger
+	self          wire.Endpoint
+	boot          ids.BootID
+	incarnation   ids.Incarnation
+	diskID        ids.DiskID
+	peers         *authority.Peers
+	countContacts func(now time.Time) int
+	// exclusion is the argument of SetExclusion.
+	exclusion string
+	log       Log
+	logger    *slog.Logger
 
 	identity Identity
 	// cluster is empty until one is known. view joins it to the configuration of identity, and is nil without that.
 	cluster *topology.Cluster
 	view    *topology.View
-	halted  bool
+	// halted is set by Stop, with stopRefusal.
+	halted      bool
+	stopRefusal *wire.Error
 	// member is this node's entry in the configuration. It is nil until the
 	// node is confirmed, and whenever it is not a member.
 	member   *topology.Member
@@ -119,11 +126,12 @@ func NewNode(options Options, now time.Time) *Node {
 	node := &Node{
 		self:               options.Self,
 		boot:               options.Boot,
-		diskID:             options.Disk,
+		diskID:             cmp.Or(options.Identity.Disk, options.Disk),
 		incarnation:        options.Incarnation,
 		cluster:            cluster,
 		view:               view,
-		peers:              authority.NewPeers(options.Witnesses, view),
+		peers:              authority.NewPeers(now, view),
+		countContacts:      options.CountContacts,
 		log:                options.Log,
 		disk:               diskState{storedIdentity: options.Identity, savedStorage: timer{now}},
 		savedPointInterval: options.SavedPointInterval,
@@ -132,7 +140,7 @@ func NewNode(options Options, now time.Time) *Node {
 		logger:             options.Logger,
 		identity:           options.Identity,
 		saved:              options.Log.GetSaved(),
-		startedAt:          now,
+		startedAt:          cmp.Or(options.HostStartedAt, now),
 		tickedAt:           now,
 	}
 	node.follower.node, node.archive = node, archiver.NewWorker(options.Logger)
@@ -157,8 +165,13 @@ func NewNode(options Options, now time.Time) *Node {
 
 // Tick runs the node's timers.
 func (n *Node) Tick(now time.Time) {
+	if err := n.log.GetMaintenanceError(); errors.Is(err, wal.ErrFailed) {
+		n.halt(now, err) // It may attempt no write that would tell it so.
+	}
+	if n.halted {
+		return
+	}
 	n.detectLocalPause(now)
-	n.pollWitnesses(now)
 	if n.primary != nil {
 		n.primary.tick(now)
 	} else {
@@ -187,9 +200,9 @@ func (n *Node) GetTickInterval() time.Duration {
 	switch f := &n.follower; {
 	case n.primary != nil && n.primary.isIdle():
 		return IdleTickInterval
-	case n.primary != nil, !n.peers.IsConfirmed():
+	case n.primary != nil:
 		return TickInterval
-	case f.isDormant():
+	case f.isDormant() && n.peers.IsConfirmed():
 		return dormantTickInterval
 	default:
 		return IdleTickInterval
@@ -228,10 +241,23 @@ func (n *Node) raiseSaved(point ids.Point) {
 	}
 }
 
-// halt gives up every role permanently, so that nothing more is acknowledged
-// while the process ends.
+// halt stops the node, and tells the host why.
 func (n *Node) halt(now time.Time, err error) {
-	n.halted = true
-	n.ready.Halt = cmp.Or(n.ready.Halt, err)
+	if !n.halted {
+		n.ready.Halt = err
+		n.Stop(now, wire.NewError(wire.CodeUnavailable, "the replica on %s has stopped: %v", n.self.Name, err))
+	}
+}
+
+// Stop gives up every role permanently, so that nothing more is acknowledged or read. Readers get refusal.
+// The node still answers each later event, and closes each link that has one.
+func (n *Node) Stop(now time.Time, refusal *wire.Error) {
+	if n.halted {
+		return
+	}
+	n.halted, n.stopRefusal = true, refusal
+	n.generation++ // The files may be deleted during a read.
 	n.assumeRole(now)
+	n.follower.deferAttach(nil, nil)
+	closeLinks(&n.follower.idleLinks)
 }

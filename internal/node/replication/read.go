@@ -28,6 +28,8 @@ func (n *Node) GetReadView(now time.Time) readview.View {
 		view.Lag = readview.MeasureLag(n.saved, n.follower.primarySaved, n.follower.freshness.GetStaleness(now))
 	}
 	switch {
+	case n.halted:
+		view.Refusal = n.stopRefusal
 	case n.isRemoved():
 		view.Refusal = wire.NewError(wire.CodeRemoved, "%s", n.explainNonMembership())
 	case n.member == nil:

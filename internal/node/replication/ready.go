@@ -32,22 +32,28 @@ type Ready struct {
 	HasPeerCommits bool
 	// Transfers are reported by HandlePiece and HandleTransferEnd.
 	Transfers []Transfer
-	// Controls may be lost.
-	Controls []Control
-	Results  []Result
-	Bounds   []BoundsResult
-	// Cluster is a new record of the cluster, from the replica of ids.DefaultLog. The host passes it to HandleCluster of all others.
-	Cluster *topology.Cluster
+	Results   []Result
+	Bounds    []BoundsResult
 	// HasLocationChange is set if GetLocation or GetView has a new result.
 	HasLocationChange bool
-	// Halt reports a state that must not be acted on. The process has to end.
+
+	// The other fields are for package hostcore.
+
+	// Proposals go to the witnesses, and may be lost.
+	Proposals  []topology.Change
+	Rejections []Rejection
+	// UnverifiedCluster came from a node that is no known member.
+	UnverifiedCluster *topology.Cluster
+	// HasNewConflict is set if GetReadReason has become authority.ReadConflict.
+	HasNewConflict bool
+	// Halt reports a state that must not be acted on. The node has stopped.
 	Halt error
 }
 
-// Control is a message to a witness.
-type Control struct {
-	To      wire.Endpoint
-	Message *wire.Control
+// Rejection is the error with which an authenticated node has ended a link.
+type Rejection struct {
+	By      wire.Endpoint
+	Refusal *wire.Error
 }
 
 // Caller is the host's handle for whoever waits for an answer.
@@ -88,10 +94,12 @@ func (r *Ready) add(other *Ready) {
 	r.BandwidthRequests = append(r.BandwidthRequests, other.BandwidthRequests...)
 	r.NetworkSignals = append(r.NetworkSignals, other.NetworkSignals...)
 	r.Transfers = append(r.Transfers, other.Transfers...)
-	r.Controls = append(r.Controls, other.Controls...)
+	r.Proposals = append(r.Proposals, other.Proposals...)
+	r.Rejections = append(r.Rejections, other.Rejections...)
 	r.Results = append(r.Results, other.Results...)
 	r.Bounds = append(r.Bounds, other.Bounds...)
-	r.Cluster = cmp.Or(other.Cluster, r.Cluster)
+	r.UnverifiedCluster = cmp.Or(other.UnverifiedCluster, r.UnverifiedCluster)
+	r.HasNewConflict = r.HasNewConflict || other.HasNewConflict
 	r.HasLocationChange = r.HasLocationChange || other.HasLocationChange
 	r.HasRaisedPriority = r.HasRaisedPriority || other.HasRaisedPriority
 	r.HasPeerCommits = r.HasPeerCommits || other.HasPeerCommits
@@ -105,17 +113,14 @@ func (r *Ready) Reset() {
 	*r = Ready{
 		Closes: resetSlice(r.Closes), Dials: resetSlice(r.Dials), Frames: resetSlice(r.Frames), DiskRequests: resetSlice(r.DiskRequests),
 		BandwidthRequests: resetSlice(r.BandwidthRequests), NetworkSignals: resetSlice(r.NetworkSignals),
-		Transfers: resetSlice(r.Transfers), Controls: resetSlice(r.Controls), Results: resetSlice(r.Results), Bounds: resetSlice(r.Bounds),
+		Transfers: resetSlice(r.Transfers), Results: resetSlice(r.Results), Bounds: resetSlice(r.Bounds),
+		Proposals: resetSlice(r.Proposals), Rejections: resetSlice(r.Rejections),
 	}
 }
 
 func resetSlice[T any](elements []T) []T {
 	clear(elements)
 	return elements[:0]
-}
-
-func (n *Node) sendControl(to wire.Endpoint, message *wire.Control) {
-	n.ready.Controls = append(n.ready.Controls, Control{to, message})
 }
 
 func (n *Node) resolveAppend(caller Caller, result wire.AppendResult, payloadBytes int) {

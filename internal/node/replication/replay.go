@@ -29,7 +29,7 @@ func (n *Node) advanceReplay() {
 	}
 	n.replay.isRunning = true
 	n.startDiskRequest(&DiskRequest{
-		Kind: DiskRead, IsUrgent: n.primary != nil,
+		Kind: DiskReplay, IsUrgent: n.primary != nil,
 		run: func(disk *Disk) error { return replay.Advance(disk.Log) },
 		complete: func(now time.Time, err error) {
 			if replay == n.replay.current {

@@ -50,6 +50,19 @@ type NodeStatus struct {
 	ArchiveExtent *ArchiveExtent `json:"archive_extent,omitempty"`
 	// Primary is set only by the process that leads Term.
 	Primary *PrimaryStatus `json:"primary,omitempty"`
+	// FailedReplicas is set in the status of ids.DefaultLog, and has up to MaxFailedReplicas of the node's other logs.
+	FailedReplicas []ReplicaFailure `json:"failed_replicas,omitempty"`
+}
+
+// MaxFailedReplicas bounds NodeStatus.FailedReplicas.
+const MaxFailedReplicas = 64
+
+// ReplicaFailure is a replica that has halted, or that its node cannot open or delete. The node tries again by itself.
+type ReplicaFailure struct {
+	Log ids.LogID `json:"log"`
+	// Name is empty if the node knows no record of the log.
+	Name   string `json:"name,omitempty"`
+	Reason string `json:"reason"`
 }
 
 // TornTail is invalid bytes at Offset, from an unfinished write or from damage. Path is their copy on the node.

@@ -45,7 +45,8 @@ func (s *Store) Maintain() (more bool, err error) {
 		s.spareOwnerCount += min(1, len(l.getSpace().spares))
 	}
 	run(s.logs, (*Log).checkDirectoryIfDue, (*Log).reclaimFiles, (*Log).shrinkSegment)
-	run(s.logs[:1], func(*Log, *snapshot) (bool, error) { return false, s.refreshSpace(s.logs) }, (*Log).prepareJournal, (*Log).resizeBallast)
+	refreshSpace := func(*Log, *snapshot) (bool, error) { return false, s.refreshSpace(s.logs) }
+	run(s.logs[:1], (*Log).checkJournal, refreshSpace, (*Log).prepareJournal, (*Log).resizeBallast)
 	run(s.logs, (*Log).storeStartFence, (*Log).prepareSpare, (*Log).shrinkDoublewrite, (*Log).pruneTornTails, (*Log).refreshDiverged)
 	s.copyPinnedPages()
 	s.divideCache()
@@ -72,6 +73,14 @@ func (l *Log) checkDirectoryIfDue(*snapshot) (bool, error) {
 		return false, nil
 	}
 	return false, l.checkDirectory()
+}
+
+// checkJournal fails ids.DefaultLog, and so the store, if the journal was deleted. No other log could be opened again.
+func (l *Log) checkJournal(*snapshot) (bool, error) {
+	if j := &l.store.journal; j.file != nil && len(l.store.closedLogs) > 0 {
+		return false, l.recordDetachment(j.file.CheckPath(j.path))
+	}
+	return false, nil
 }
 
 // mayAddSpare is for a step of Maintain, during which spareOwnerCount excludes l. A flush without a spare creates its file.
