@@ -44,8 +44,7 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 		Offset  Offset        `json:"offset"`
 		Request ids.RequestID `json:"request_id"`
 		LogKind LogKind       `json:"log_kind,omitempty"`
-		Log     LogID         `json:"log_id,omitempty"`
-	}{offset, ids.NewRequestID(), c.cluster.options.LogKind, c.log.getID()})
+	}{offset, ids.NewRequestID(), c.cluster.options.LogKind})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
@@ -165,6 +164,9 @@ func (t *trimCall) startRequest(ctx context.Context, endpoint Endpoint) bool {
 	witness.isPending, witness.timeout = true, witness.timeout+httpTimeoutStep
 	t.pendingCount++
 	url := "https://" + endpoint.Address + t.client.log.getPath("trim")
+	if !t.client.log.isDefault() {
+		url += fmt.Sprintf("?log_id=%d", t.client.log.getID())
+	}
 	go func() {
 		requestCtx, cancel := context.WithTimeout(ctx, witness.timeout)
 		defer cancel()

@@ -136,7 +136,7 @@ func openServer(process *config.Process, logger *slog.Logger) (serve func(contex
 	}
 	server, err := node.New(process, logger)
 	return func(ctx context.Context) error {
-		return server.Serve(ctx, httpapi.NewNodeHandler(server.GetDefaultReplica(), process))
+		return server.Serve(ctx, httpapi.NewNodeHandler(server, process))
 	}, err
 }
 

@@ -62,7 +62,7 @@ func (j *appendJob) run(command *cobra.Command) error {
 	if j.timeout <= 0 {
 		return newUsageError("--timeout is %s, expected a positive duration", j.timeout)
 	}
-	options, err := client.LoadOptions(findContextPath(command))
+	options, err := loadClientOptions(command)
 	if err != nil {
 		return err
 	}

@@ -51,6 +51,9 @@ func (f *archiveFlags) openSnapshot(command *cobra.Command) (*archive.Snapshot, 
 	if err := f.validate(); err != nil {
 		return nil, err
 	}
+	if name := getLogName(command); !isDefaultLog(name) {
+		return nil, newUsageError("only the log default can be read from an archive without a cluster, and --log or %s is %q", logVariable, name)
+	}
 	return archive.OpenSnapshot(command.Context(), f.url, archive.StoreOptions{SettingsPath: f.settingsPath, Timeout: storeTimeout}, ids.ClusterID(f.cluster))
 }
 

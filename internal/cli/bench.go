@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/affinity"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/bench"
@@ -93,7 +92,7 @@ The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 }
 
 func runBench(command *cobra.Command, options bench.Options, clientCount int, verifyNode string, hasTimeline bool) error {
-	clientOptions, err := client.LoadOptions(findContextPath(command))
+	clientOptions, err := loadClientOptions(command)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,8 +94,22 @@ func (f *changeFlags) bindChange(command *cobra.Command, buildChange func(argume
 		if err != nil {
 			return withExitStatus(exitUsage, err)
 		}
-		return runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
-			return f.runChange(command, client, change, nil)
+		logName := getLogName(command)
+		if change.IsClusterWide() || change.Kind == topology.KindSetMember && change.Key == "sync_eligible" {
+			if command.Flags().Changed(logFlag) {
+				return newUsageError("%s belongs to all logs, so it takes no --log", change.Key)
+			}
+			logName = ""
+		}
+		return runWithClusterClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+			if !isLogPattern(logName) {
+				return f.runChange(command, client.ForLog(logName), change, nil)
+			}
+			logs, err := bindLogs(command, client, []string{logName}, false)
+			if err != nil {
+				return err
+			}
+			return f.runChangeOnLogs(command, logs, func(*admin.Client) (topology.Change, error) { return change, nil })
 		})(command, arguments)
 	}
 	return command
@@ -124,13 +139,17 @@ func (f *changeFlags) runChange(command *cobra.Command, client *admin.Client, ch
 // report as it goes. It calls onCommit, if not nil, before it waits. It returns
 // a report whenever the change was planned or committed, even with an error.
 func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client, change topology.Change, onCommit func(*changeReport) error) (*changeReport, error) {
-	change.IfEpoch, change.Reason, change.AllowHistoryLoss = ids.Epoch(f.ifEpoch), f.reason, f.allowHistoryLoss
+	change = f.applyTo(change)
 	outcome, isShown, err := f.commitChange(command, client, change)
 	if err != nil {
 		return nil, err
 	}
 	report := &changeReport{Outcome: outcome}
-	if err := printText(command, func(output io.Writer) { writeOutcome(output, outcome, !isShown && !f.isStep) }); err != nil || f.dryRun {
+	writeText := func(output io.Writer) {
+		fmt.Fprint(output, describeLogPrefix(client))
+		writeOutcome(output, outcome, !isShown && !f.isStep)
+	}
+	if err := printText(command, writeText); err != nil || f.dryRun {
 		return report, err
 	}
 	if onCommit != nil {
@@ -138,12 +157,30 @@ func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client
 			return report, err
 		}
 	}
-	growsCommitSet := change.Key == "sync_standbys" && len(outcome.Configuration.CommitSet) <= outcome.Configuration.Policy.SyncStandbys
-	retiresArchive := change.Key == "archive_url" && outcome.Configuration.Archive.RetiringEpoch != 0
-	if !f.wait && !isAwaitedByDefault(change.Kind) && !growsCommitSet && !retiresArchive {
+	if !f.isAwaited(change, outcome) {
 		return report, nil
 	}
 	return report, f.awaitChange(command, client, change, report)
+}
+
+// applyTo returns change with the fields that the flags set.
+func (f *changeFlags) applyTo(change topology.Change) topology.Change {
+	change.IfEpoch, change.Reason, change.AllowHistoryLoss = ids.Epoch(f.ifEpoch), f.reason, f.allowHistoryLoss
+	return change
+}
+
+func (f *changeFlags) isAwaited(change topology.Change, outcome *admin.Outcome) bool {
+	growsCommitSet := change.Key == "sync_standbys" && len(outcome.Configuration.CommitSet) <= outcome.Configuration.Policy.SyncStandbys
+	retiresArchive := change.Key == "archive_url" && outcome.Configuration.Archive.RetiringEpoch != 0
+	return f.wait || isAwaitedByDefault(change.Kind) || growsCommitSet || retiresArchive
+}
+
+// describeLogPrefix starts a line about a change, since the environment may have chosen its log.
+func describeLogPrefix(client *admin.Client) string {
+	if isDefaultLog(client.GetLogName()) {
+		return ""
+	}
+	return client.GetLogName() + ": "
 }
 
 // printText is printReport for a command that prints its JSON later, at once.
@@ -182,8 +219,7 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 			return nil, false, withExitStatus(exitRefused, topology.RefuseHistoryLoss(change.Name, outcome.HistoryLoss))
 		}
 		if isShown = len(outcome.Risks) > 0; isShown {
-			fmt.Fprintf(command.ErrOrStderr(), "Plan for epoch %d -> %d: %s\n", outcome.PreviousEpoch, outcome.Epoch, sanitizeText(outcome.Summary))
-			writePlanDetails(command.ErrOrStderr(), outcome)
+			writePlan(command.ErrOrStderr(), describeLogPrefix(client), outcome)
 			if err := confirmPlan(command); err != nil {
 				return nil, true, err
 			}
@@ -234,16 +270,17 @@ func classifyChangeError(err error) error {
 	}
 }
 
+// limitWait returns the context of the wait for a change.
+func (f *changeFlags) limitWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	if f.timeout == 0 && f.wait {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, cmp.Or(time.Duration(f.timeout), implicitWaitTimeout))
+}
+
 func (f *changeFlags) awaitChange(command *cobra.Command, client *admin.Client, change topology.Change, report *changeReport) error {
-	ctx, timeout := command.Context(), time.Duration(f.timeout)
-	if timeout == 0 && !f.wait {
-		timeout = implicitWaitTimeout
-	}
-	if timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
+	ctx, cancel := f.limitWait(command.Context())
+	defer cancel()
 	line := newProgressLine(command.ErrOrStderr())
 	waitForChange := client.WaitForChange
 	if f.waitFor == stageCurrent {
@@ -252,11 +289,25 @@ func (f *changeFlags) awaitChange(command *cobra.Command, client *admin.Client, 
 	progress, err := waitForChange(ctx, change, report.Outcome, func(progress admin.Progress) { showChangeProgress(line, progress) })
 	line.finish()
 	report.Progress = &progress
+	return reportProgress(command, progress, err, fmt.Sprintf("epoch %d is committed and the change continues", report.Epoch))
+}
+
+// checkProgress returns the error of a wait that ended with progress and err. committed says what holds if it was cut short.
+func checkProgress(progress admin.Progress, err error, committed string) error {
 	switch {
 	case progress.Abandoned:
 		return errors.New(progress.Message)
 	case err != nil:
-		return withExitStatus(exitUnknown, fmt.Errorf("stopped waiting, but epoch %d is committed and the change continues: %s", report.Epoch, progress.Message))
+		return withExitStatus(exitUnknown, fmt.Errorf("stopped waiting, but %s: %s", committed, progress.Message))
+	default:
+		return nil
+	}
+}
+
+// reportProgress is checkProgress, and prints the end of a wait that succeeded.
+func reportProgress(command *cobra.Command, progress admin.Progress, err error, committed string) error {
+	if err := checkProgress(progress, err, committed); err != nil {
+		return err
 	}
 	return printText(command, func(output io.Writer) {
 		fmt.Fprintf(output, "Done: %s\n", sanitizeText(progress.Message))

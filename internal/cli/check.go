@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -77,10 +80,30 @@ func checkCluster(command *cobra.Command, timeout time.Duration, options admin.C
 	}
 	defer client.Close()
 	client.ReplyTimeout = timeout
-	status, err := client.GetStatus(command.Context())
+	options.Context, options.ClientCertificateExpiry = clientContext, credentials.GetIdentity().NotAfter
+	if !isLogPattern(getLogName(command)) {
+		return checkLog(command.Context(), client.ForLog(getLogName(command)), options)
+	}
+	logs, err := bindLogs(command, client, []string{getLogName(command)}, false)
 	if err != nil {
 		return admin.CheckReport{}, err
 	}
-	options.Context, options.ClientCertificateExpiry = clientContext, credentials.GetIdentity().NotAfter
+	names, reports := make([]string, len(logs)), make([]admin.CheckReport, len(logs))
+	failures := visitLogs(logs, func(index int, log *admin.Client) (err error) {
+		names[index] = log.GetLogName()
+		reports[index], err = checkLog(command.Context(), log, options)
+		return err
+	})
+	if err := errors.Join(slices.DeleteFunc(failures, admin.IsUnknownLog)...); err != nil { // A log that was deleted meanwhile has no findings.
+		return admin.CheckReport{}, err
+	}
+	return admin.MergeCheckReports(names, reports), nil
+}
+
+func checkLog(ctx context.Context, client *admin.Client, options admin.CheckOptions) (admin.CheckReport, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return admin.CheckReport{}, err
+	}
 	return admin.CheckStatus(status, options), nil
 }

@@ -8,9 +8,16 @@ import (
 	"github.com/epochlog/epochlog/client"
 )
 
-// openClient returns a client for the command's context. The caller closes it.
-func openClient(command *cobra.Command) (*client.Client, error) {
+// loadClientOptions returns the options of a client for the command's context and log.
+func loadClientOptions(command *cobra.Command) (client.Options, error) {
 	options, err := client.LoadOptions(findContextPath(command))
+	options.Log = getLogName(command)
+	return options, err
+}
+
+// openClient returns a client for the command's context and log. The caller closes it.
+func openClient(command *cobra.Command) (*client.Client, error) {
+	options, err := loadClientOptions(command)
 	if err != nil {
 		return nil, err
 	}

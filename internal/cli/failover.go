@@ -32,6 +32,8 @@ from an older image.
 included. Saved records that only unreachable nodes have are lost; when such a node
 returns, it quarantines them.
 
+An override acts on one log. The one of the log 'default' also recovers the witnesses.
+
 --yes accepts whichever log is the best at that moment. To accept only what a dry
 run showed, also pass its new primary and end offset as --appointee and --min-offset.`,
 	}

@@ -24,6 +24,8 @@ func newInspectCommand() *cobra.Command {
 		Short: "Verify a stopped node's data directory or a quarantine, without changing it",
 		Long: `Verify every batch in the data directory of a stopped node, or in a quarantine
 directory, and describe the log. It changes nothing and needs no cluster.
+If the node has other logs than 'default', it verifies and lists them too, unless --log
+selects one. If the names are lost, give a log's own directory from that list.
 
 With --records it prints every intact record as "read --json" does, including
 any that were never saved.
@@ -36,19 +38,22 @@ Exit status: 0 if the log is intact, 1 if it is damaged or cannot be read.`,
   epochlog inspect --records /var/lib/epochlog/data/quarantine/0001-diverged > diverged.jsonl`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			target, err := openInspectTarget(command, arguments[0])
+			if errors.Is(err, vfs.ErrLocked) {
+				return fmt.Errorf("%w; stop the node first, or run 'epochlog verify'", err)
+			} else if err != nil {
+				return err
+			}
+			defer target.Close()
 			inspect := printInspection
 			if printsRecords {
 				inspect = printStoredRecords
 			} else if findsFrames {
 				inspect = printSuspectAppends
 			}
-			report, err := inspect(command, arguments[0])
-			switch {
-			case errors.Is(err, vfs.ErrLocked):
-				return fmt.Errorf("%w; stop the node first, or run 'epochlog verify'", err)
-			case err == nil && len(report.Damage) > 0:
-				return fmt.Errorf("the log in %s is damaged, first at positions %d to %d",
-					arguments[0], report.Damage[0].From, report.Damage[0].To)
+			report, err := inspect(command, target)
+			if err == nil && len(report.Damage) > 0 {
+				return fmt.Errorf("the log in %s is damaged, first at positions %d to %d", arguments[0], report.Damage[0].From, report.Damage[0].To)
 			}
 			return err
 		},
@@ -60,17 +65,29 @@ Exit status: 0 if the log is intact, 1 if it is damaged or cannot be read.`,
 	return command
 }
 
-func printInspection(command *cobra.Command, directory string) (*wal.Report, error) {
-	report, err := wal.Inspect(vfs.OS, directory, func(record.Batch) error { return context.Cause(command.Context()) })
+func printInspection(command *cobra.Command, target *inspectTarget) (*wal.Report, error) {
+	visit := func(record.Batch) error { return context.Cause(command.Context()) }
+	report, err := target.InspectLog(target.log, visit)
 	if err != nil {
 		return nil, err
 	}
-	return report, printReport(command, report, func(output io.Writer) { writeInspection(output, report) })
+	var logs []storedLog
+	if getLogName(command) == "" && len(target.Logs) > 1 {
+		logs = target.inspectAllLogs(report, visit)
+	}
+	result := struct {
+		*wal.Report
+		Logs []storedLog `json:"logs,omitempty"`
+	}{report, logs}
+	return report, errors.Join(checkStoredLogs(logs), printReport(command, result, func(output io.Writer) {
+		writeInspection(output, report)
+		writeStoredLogs(output, logs)
+	}))
 }
 
-func printSuspectAppends(command *cobra.Command, directory string) (*wal.Report, error) {
+func printSuspectAppends(command *cobra.Command, target *inspectTarget) (*wal.Report, error) {
 	scanner := frameScanner{suspects: []suspectAppend{}}
-	report, err := wal.Inspect(vfs.OS, directory, func(batch record.Batch) error {
+	report, err := target.InspectLog(target.log, func(batch record.Batch) error {
 		return errors.Join(scanner.scanBatch(batch), context.Cause(command.Context()))
 	})
 	if err != nil {
@@ -83,14 +100,14 @@ func printSuspectAppends(command *cobra.Command, directory string) (*wal.Report,
 		fmt.Fprintf(output, "Appends with an embedded frame: %d\n", len(scanner.suspects))
 	})
 	if err == nil && len(scanner.suspects) > 0 {
-		err = fmt.Errorf("the log in %s has appends that are probably corrupt; compare them with their source", directory)
+		err = fmt.Errorf("the log in %s has appends that are probably corrupt; compare them with their source", target.directory)
 	}
 	return report, err
 }
 
-func printStoredRecords(command *cobra.Command, directory string) (*wal.Report, error) {
+func printStoredRecords(command *cobra.Command, target *inspectTarget) (*wal.Report, error) {
 	output := bufio.NewWriterSize(command.OutOrStdout(), readOutputBytes)
-	report, err := wal.Inspect(vfs.OS, directory, func(batch record.Batch) error {
+	report, err := target.InspectLog(target.log, func(batch record.Batch) error {
 		for offset, data := range batch.Records() {
 			line, err := appendJSONRecord(output.AvailableBuffer(), client.Record{Offset: offset, Term: batch.Term, Time: time.Unix(0, batch.UnixNano), Data: data})
 			if err == nil {

@@ -15,6 +15,8 @@ import (
 func writeOutcome(output io.Writer, outcome *admin.Outcome, withDetails bool) {
 	summary := sanitizeText(outcome.Summary)
 	switch {
+	case outcome.AlreadyDone && outcome.Configuration == nil:
+		fmt.Fprintln(output, "Already deleted")
 	case outcome.AlreadyDone:
 		fmt.Fprintf(output, "Already in effect; the epoch stays %d\n", outcome.Epoch)
 	case outcome.DryRun:
@@ -25,6 +27,12 @@ func writeOutcome(output io.Writer, outcome *admin.Outcome, withDetails bool) {
 	if withDetails {
 		writePlanDetails(output, outcome)
 	}
+}
+
+// writePlan shows a change that awaits confirmation.
+func writePlan(output io.Writer, prefix string, outcome *admin.Outcome) {
+	fmt.Fprintf(output, "%sPlan for epoch %d -> %d: %s\n", prefix, outcome.PreviousEpoch, outcome.Epoch, sanitizeText(outcome.Summary))
+	writePlanDetails(output, outcome)
 }
 
 func writePlanDetails(output io.Writer, outcome *admin.Outcome) {
@@ -40,6 +48,13 @@ func writePlanDetails(output io.Writer, outcome *admin.Outcome) {
 	}
 	if outcome.Site != nil {
 		addRow("Site "+outcome.Site.Name, describeSiteMembers(outcome.Site.Members))
+	}
+	for _, move := range outcome.Moves {
+		subject := "replica"
+		if move.IsPrimary {
+			subject = "primary"
+		}
+		addRow("Move", fmt.Sprintf("%s of %s from %s to %s", subject, move.LogName, move.From, move.To))
 	}
 	for _, note := range outcome.Notes {
 		addRow("Note", note)

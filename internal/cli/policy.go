@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -10,7 +13,7 @@ import (
 )
 
 func newPolicyCommand() *cobra.Command {
-	command := &cobra.Command{Use: "policy", Short: "Show or change the settings of the whole cluster"}
+	command := &cobra.Command{Use: "policy", Short: "Show or change the settings of a log"}
 	command.AddCommand(newPolicyShowCommand(), newPolicySetCommand())
 	return command
 }
@@ -20,29 +23,71 @@ func newPolicyShowCommand() *cobra.Command {
 		Use:   "show",
 		Short: "List the settings, in the form that 'policy set' accepts",
 		Args:  cobra.NoArgs,
-		RunE: runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
-			configuration, err := client.GetConfiguration(command.Context())
+		RunE: runWithClusterClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+			if isLogPattern(getLogName(command)) {
+				return showPolicies(command, client)
+			}
+			settings, rows, err := readPolicy(command.Context(), client.ForLog(getLogName(command)))
 			if err != nil {
 				return err
 			}
-			settings, rows := map[string]string{}, [][]string{{"KEY", "VALUE"}}
-			for _, key := range topology.PolicyKeys {
-				if value := configuration.FormatPolicyValue(key); value != "" {
-					settings[key], rows = value, append(rows, []string{key, value})
-				}
-			}
-			return printReport(command, settings, func(output io.Writer) { writeTable(output, rows) })
+			return printReport(command, settings, func(output io.Writer) { writeTable(output, slices.Insert(rows, 0, []string{"KEY", "VALUE"})) })
 		}),
 	}
 	addJSONFlag(command)
 	return command
 }
 
+// readPolicy returns the settings by key, and as rows in the order of topology.PolicyKeys.
+func readPolicy(ctx context.Context, client *admin.Client) (settings map[string]string, rows [][]string, err error) {
+	configuration, err := client.GetConfiguration(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	settings = map[string]string{}
+	for _, key := range topology.PolicyKeys {
+		if value := configuration.FormatPolicyValue(key); value != "" {
+			settings[key], rows = value, append(rows, []string{key, value})
+		}
+	}
+	return settings, rows, nil
+}
+
+func showPolicies(command *cobra.Command, cluster *admin.Client) error {
+	logs, err := bindLogs(command, cluster, []string{getLogName(command)}, false)
+	if err != nil {
+		return err
+	}
+	type logPolicy struct {
+		Name   string            `json:"name"`
+		Policy map[string]string `json:"policy"`
+		rows   [][]string
+	}
+	policies := make([]logPolicy, len(logs))
+	if err := errors.Join(visitLogs(logs, func(index int, log *admin.Client) (err error) {
+		policies[index].Name = log.GetLogName()
+		policies[index].Policy, policies[index].rows, err = readPolicy(command.Context(), log)
+		return err
+	})...); err != nil {
+		return err
+	}
+	return printReport(command, map[string]any{"logs": policies}, func(output io.Writer) {
+		rows := [][]string{{"LOG", "KEY", "VALUE"}}
+		for _, policy := range policies {
+			for _, row := range policy.rows {
+				rows = append(rows, append([]string{policy.Name}, row...))
+			}
+		}
+		writeTable(output, rows)
+	})
+}
+
 func newPolicySetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set KEY VALUE",
 		Short: "Change one setting",
-		Long: `Change one setting. A change that keeps fewer copies or less log asks first.
+		Long: `Change one setting of a log. A change that keeps fewer copies or less log asks first.
+failure_timeout belongs to the cluster. New logs start with the settings of the log 'default'.
 
   sync_standbys       synchronous standbys that must store each write
   sync_timeout        stall of a synchronous standby after which writes are refused

@@ -27,7 +27,7 @@ func newPostgresCommand() *cobra.Command {
 
 // openPostgresClient returns a client that may append to a log of WAL, and trim it.
 func openPostgresClient(command *cobra.Command) (*client.Client, error) {
-	options, err := client.LoadOptions(findContextPath(command))
+	options, err := loadClientOptions(command)
 	if err != nil {
 		return nil, err
 	}

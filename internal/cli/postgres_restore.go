@@ -50,7 +50,7 @@ func (f *walSourceFlags) runWithLog(command *cobra.Command, run func(*client.Cli
 	case options.AllowStale && options.Node == "" || options.Node != "" && options.Site != "":
 		return newUsageError("--allow-stale needs --node or --archive, and --node excludes --site")
 	}
-	clientOptions, err := client.LoadOptions(findContextPath(command))
+	clientOptions, err := loadClientOptions(command)
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ The witnesses decide whether it is the primary or a standby. It logs to stderr.`
 			go receiver.RunEmbedded(ctx, replica, process.Name, logger)
 			return server.Serve(ctx, handler)
 		}
-		return &service{serve: serve, api: httpapi.NewNodeHandler(replica, process), health: httpapi.NewNodeHealthHandler(replica)}, nil
+		return &service{serve: serve, api: httpapi.NewNodeHandler(server, process), health: httpapi.NewNodeHealthHandler(server)}, nil
 	})
 }
 

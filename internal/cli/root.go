@@ -69,7 +69,9 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Operations:", []*cobra.Command{
 		newStatusCommand(),
 		newCheckCommand(),
+		newLogCommand(),
 		newStandbyCommand(),
+		newRebalanceCommand(),
 		newPolicyCommand(),
 		newSwitchoverCommand(),
 		newFailoverCommand(),
@@ -91,6 +93,7 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "One machine:", []*cobra.Command{
 		newDemoCommand(), newDevCommand(), newFaultsCommand(),
 	})
+	addLogFlags(root)
 	classifyErrors(root)
 	useDecimalFlags(root)
 	return root

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +26,8 @@ func newStandbyAddCommand() *cobra.Command {
 		Short: "Add an async standby",
 		Long: `Add a data node. It starts at the newest segment, and is current as soon as it
 follows the end of the log. It then copies the history that its windows cover from the
-nearest members that have it, and is complete. --wait returns when it is complete.
+nearest members that have it, and is complete. --wait returns when it is complete, in the
+log 'default' and in every log whose placement needs the node. 'rebalance' moves others to it.
 
 If the context names the cluster's authority, this also writes the node's bundle.
 Copy it to the new host and run 'epochlog node' there, before or after this
@@ -76,7 +78,8 @@ func newStandbyRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Retire a data node and free the log held for it",
-		Long: `Remove a data node, running or not. A synchronous standby is replaced first, and
+		Long: `Remove a data node, running or not, from all logs. Their replicas move to other nodes,
+and the command waits for all of them. In each log, a synchronous standby is replaced first, and
 the primary switches over first. The change is refused if too few reachable nodes
 would remain for the synchronous set, if the node has the last reachable copy of
 records that a window or a hold covers, or if no other holder has a window as long as
@@ -91,9 +94,35 @@ and exits with 4. Repeating the command is safe.`,
 		Example: "  epochlog standby remove east-1 --reason 'end of lease' --yes",
 		Args:    cobra.ExactArgs(1),
 	}
-	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
+	defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
 		return topology.Change{Kind: topology.KindRemoveStandby, Name: arguments[0]}, nil
 	})
+	command.Flags().String(logFlag, "", "with --allow-history-loss: give up only the last copies of the log with this `name`, whose replica is retiring")
+	removeNode := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed(logFlag) {
+			if err := runWithAdminClient(checkRetiringReplica)(command, arguments); err != nil {
+				return err
+			}
+		}
+		return removeNode(command, arguments)
+	}
+	return command
+}
+
+// checkRetiringReplica limits `standby remove --log` to ending a move. Otherwise the placement decides where a log's replicas are.
+func checkRetiringReplica(command *cobra.Command, client *admin.Client, arguments []string) error {
+	if allowsLoss, _ := command.Flags().GetBool("allow-history-loss"); !allowsLoss || isDefaultLog(client.GetLogName()) {
+		return newUsageError("'standby remove' takes a node out of the whole cluster, so it takes no --log; 'epochlog log place' moves one log's replicas")
+	}
+	configuration, err := client.GetConfiguration(command.Context())
+	if err != nil {
+		return withExitStatus(exitRefused, err)
+	}
+	if member := configuration.FindMemberByName(arguments[0]); member != nil && !member.Retiring {
+		return withExitStatus(exitRefused, fmt.Errorf("the replica of %s on %s is not retiring; 'epochlog log place' moves it", client.GetLogName(), member.Name))
+	}
+	return nil
 }
 
 func newStandbyResyncCommand() *cobra.Command {

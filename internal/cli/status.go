@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show whether writes are accepted, and every node's role, lag and held log",
-		Long: `Summarize the cluster. It asks every process directly, so it works
+		Long: `Summarize a log and the witnesses. It asks every process directly, so it works
 without a primary or a witness majority; "?" (null in JSON) is unknown.
 
 BEHIND is the saved log that a node lacks, and LAG bounds how stale its reads are.
@@ -106,6 +107,10 @@ func writeStatus(output io.Writer, status *admin.Status) {
 		epoch += ", not confirmed by a witness majority"
 	}
 	summary := [][]string{{"Writes:", writes}, {"Saved offset:", saved}, {"Epoch:", epoch}}
+	if !isDefaultLog(status.Log) {
+		placement := status.Configuration.GetPlacement()
+		summary = slices.Insert(summary, 0, []string{"Log:", fmt.Sprintf("%s (replicas %s, home site %s)", status.Log, placement, placement.HomeSite)})
+	}
 	if status.Writable && status.Bottleneck != nil {
 		summary = append(summary, []string{"Latency:", status.Bottleneck.String()})
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,47 +17,93 @@ import (
 	"github.com/epochlog/epochlog/internal/units"
 )
 
+// verifyJob holds the flags of `verify`.
+type verifyJob struct {
+	busyRate                 units.Bytes
+	allowUnread, skipArchive bool
+}
+
 func newVerifyCommand() *cobra.Command {
-	busyRate := units.Bytes(admin.DefaultBusyRate)
-	var allowUnread, skipArchive bool
+	job := &verifyJob{busyRate: units.Bytes(admin.DefaultBusyRate)}
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Reread every replica from disk and compare checksums",
 		Long: `Make every reachable data node reread its saved log from disk, in parallel, and
 compare the checksums. Writes and release go on meanwhile: a node reads at full
-speed while its log is idle, and otherwise at --busy-rate, newest log first.
+speed while its logs are idle, and otherwise at --busy-rate, newest log first.
 A node that finds damage repairs it from a peer. One node then rereads the archive.
 Damage that is recorded as a loss of history is named, and counts as a gap.
 
 Exit status: 0 if every replica was read and all are identical, 1 if one is
 damaged or differs, and otherwise 4.`,
 		Args: cobra.NoArgs,
-		RunE: runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
-			line := newProgressLine(command.ErrOrStderr())
-			report, err := client.Verify(command.Context(), admin.VerifyOptions{
-				BusyRate:       int64(busyRate),
-				ReportProgress: line.showVerifyProgress,
-			})
-			if err == nil && !skipArchive {
-				report.Archive, err = client.VerifyArchive(command.Context(), func(next, first, end ids.Offset) {
-					line.showBar("verifying the archive", int64(next-first), int64(end-first), fmt.Sprintf("offset %d of %d", next, end))
-				})
+		RunE: runWithClusterClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+			if isLogPattern(getLogName(command)) {
+				return job.verifyLogs(command, client)
 			}
-			line.finish()
+			report, err := job.verifyLog(command, client.ForLog(getLogName(command)))
 			if err != nil {
-				return withExitStatus(exitUnknown, err)
+				return err
 			}
 			if err := printReport(command, report, func(output io.Writer) { writeVerifyReport(output, report) }); err != nil {
 				return err
 			}
-			return checkVerifyReport(report, allowUnread)
+			return checkVerifyReport(report, job.allowUnread)
 		}),
 	}
-	command.Flags().Var(&busyRate, "busy-rate", "bytes that each node reads in a second while its log is being written")
-	command.Flags().BoolVar(&allowUnread, "allow-unread", false, "exit with 0 although some replicas could not be read, if at least two were")
-	command.Flags().BoolVar(&skipArchive, "skip-archive", false, "do not download the archive")
+	command.Flags().Var(&job.busyRate, "busy-rate", "bytes that each node reads in a second while a log on it is being written")
+	command.Flags().BoolVar(&job.allowUnread, "allow-unread", false, "exit with 0 although some replicas could not be read, if at least two were")
+	command.Flags().BoolVar(&job.skipArchive, "skip-archive", false, "do not download the archive")
 	addJSONFlag(command)
 	return command
+}
+
+func (j *verifyJob) verifyLog(command *cobra.Command, client *admin.Client) (*admin.VerifyReport, error) {
+	line := newProgressLine(command.ErrOrStderr())
+	defer line.finish()
+	report, err := client.Verify(command.Context(), admin.VerifyOptions{BusyRate: int64(j.busyRate), ReportProgress: line.showVerifyProgress})
+	if err == nil && !j.skipArchive {
+		report.Archive, err = client.VerifyArchive(command.Context(), func(next, first, end ids.Offset) {
+			line.showBar("verifying the archive", int64(next-first), int64(end-first), fmt.Sprintf("offset %d of %d", next, end))
+		})
+	}
+	return report, withExitStatus(exitUnknown, err)
+}
+
+// verifyLogs verifies one log at a time, so that --busy-rate holds for each node.
+func (j *verifyJob) verifyLogs(command *cobra.Command, cluster *admin.Client) error {
+	logs, err := bindLogs(command, cluster, []string{getLogName(command)}, false)
+	if err != nil {
+		return err
+	}
+	type logVerification struct {
+		Name string `json:"name"`
+		*admin.VerifyReport
+		Error string `json:"error,omitempty"`
+	}
+	var results []logVerification
+	var failures []error
+	status := exitUnknown
+	for _, log := range logs {
+		report, err := j.verifyLog(command, log)
+		if err == nil {
+			err = cmp.Or(checkVerifyReport(report, j.allowUnread), printText(command, func(output io.Writer) {
+				fmt.Fprintf(output, "Log %s:\n", log.GetLogName())
+				writeVerifyReport(output, report)
+				fmt.Fprintln(output)
+			}))
+		}
+		result := logVerification{Name: log.GetLogName(), VerifyReport: report}
+		if err != nil {
+			result.Error, failures = err.Error(), append(failures, nameLogInError(log, err))
+			status = min(status, getExitStatus(err, exitError))
+		}
+		results = append(results, result)
+	}
+	if isJSONRequested(command) {
+		failures = append(failures, printJSON(command, map[string]any{"logs": results}))
+	}
+	return withExitStatus(status, errors.Join(failures...))
 }
 
 func (p *progressLine) showVerifyProgress(doneBytes, totalBytes int64, elapsed time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -14,7 +15,7 @@ import (
 var (
 	// ErrUnknownLog reports, after a linearizable read, that no log has a name or an ID.
 	ErrUnknownLog = errors.New("no such log")
-	// ErrLogDeleted is an ErrUnknownLog for the ID of a log that has been deleted.
+	// ErrLogDeleted is an ErrUnknownLog for the ID or the name of a log that has been deleted.
 	ErrLogDeleted = errors.New("the log was deleted")
 )
 
@@ -85,6 +86,11 @@ func (c *Core) ResolveLog(name string, id ids.LogID) (*topology.View, error) {
 		}
 		if err := topology.ValidateLogName(name); err != nil {
 			return nil, err
+		}
+		for _, deleted := range slices.Backward(c.replica.DeletedLogs) {
+			if deleted.Name == name {
+				return nil, &unknownLogError{fmt.Sprintf("log %s was deleted at %s", name, deleted.Entry.Change.Time.Format(time.RFC3339)), true}
+			}
 		}
 		return nil, &unknownLogError{message: fmt.Sprintf("no log is named %s; `epochlog log list` shows the logs", name)}
 	}

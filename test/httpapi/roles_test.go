@@ -61,6 +61,10 @@ var routeAccess = map[string]access{
 	"GET /metrics":             {clients, clients},
 	"GET /openapi.yaml":        {clients, clients},
 	"GET /v1/process":          {allRoles, allRoles},
+	"GET /v1/process/logs":     {allRoles, allRoles},
+	"GET /v1/logs":             {clients, clients},
+	"POST /v1/logs":            {admins, admins},
+	"DELETE /v1/logs/{log}":    {admins, admins},
 }
 
 var serviceAccess = map[wire.Service]access{
@@ -137,7 +141,7 @@ func TestEveryRoleAgainstEveryEndpoint(t *testing.T) {
 // checkRoutes sends a body that every POST with side effects finds invalid.
 func checkRoutes(t *testing.T, cluster *clustertest.Cluster, client *http.Client, role pki.Role) {
 	for endpoint, expected := range routeAccess {
-		method, path, _ := strings.Cut(strings.ReplaceAll(endpoint, "{offset}", "0"), " ")
+		method, path, _ := strings.Cut(strings.NewReplacer("{offset}", "0", "{log}", "default").Replace(endpoint), " ")
 		for name, roles := range expected.listTargets() {
 			actual, err := sendRequest(cluster.NewContext(), client, method, "https://"+cluster.FindProcess(name).Address+path, "application/json", nil)
 			require.NoError(t, err)

@@ -109,12 +109,19 @@ func NewCommand(ctx context.Context, t testing.TB, arguments ...string) *exec.Cm
 // RunBinary runs epochlog in directory, with stdin as its input.
 func RunBinary(t testing.TB, directory, stdin string, arguments ...string) Result {
 	t.Helper()
+	return runBinary(t, directory, stdin, nil, arguments)
+}
+
+// runBinary is RunBinary with further environment variables.
+func runBinary(t testing.TB, directory, stdin string, variables, arguments []string) Result {
+	t.Helper()
 	GetBinary(t) // The build does not count against the timeout.
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	command := NewCommand(ctx, t, arguments...)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = directory, strings.NewReader(stdin), &stdout, &stderr
+	command.Env = append(command.Environ(), variables...)
 	if err := command.Run(); command.ProcessState == nil {
 		t.Fatalf("run epochlog %q: %v", arguments, err)
 	}

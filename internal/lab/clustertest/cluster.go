@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/operations/admin"
@@ -34,6 +33,9 @@ type Cluster struct {
 	Host *devcluster.HostMeter
 
 	t testing.TB
+	// logName and admin are set by ForLog.
+	logName string
+	admin   *admin.Client
 }
 
 // NewStableTopology returns the small topology for a test that names the role of
@@ -152,21 +154,13 @@ func (c *Cluster) NewContext() context.Context {
 	return ctx
 }
 
-// NewClient returns a client with the administrator's certificate.
-func (c *Cluster) NewClient() *client.Client {
-	c.t.Helper()
-	created, err := devcluster.NewClient(c.GetDirectory())
-	c.Must(err)
-	c.t.Cleanup(created.Close)
-	return created
-}
-
 // Run runs an epochlog command against the cluster. Most have no flag for the reply timeout,
 // so one that has no result runs again after a measured stall of the host.
 func (c *Cluster) Run(stdin string, arguments ...string) (result Result) {
 	c.t.Helper()
 	c.waitForReplies(func() map[string]string {
-		result = RunBinary(c.t, c.GetDirectory(), stdin, append([]string{"--context", c.GetContextPath()}, arguments...)...)
+		variables := []string{"EPOCHLOG_LOG=" + c.logName}
+		result = runBinary(c.t, c.GetDirectory(), stdin, variables, append([]string{"--context", c.GetContextPath()}, arguments...))
 		return listCommandDetails(result)
 	})
 	return result
@@ -200,6 +194,9 @@ func (c *Cluster) GetStatus() (status *admin.Status) {
 func (c *Cluster) AwaitHealthy() *admin.Status {
 	c.t.Helper()
 	status, err := c.WaitUntilHealthy(c.NewContext())
+	if err == nil && c.admin != nil {
+		status, err = devcluster.WaitForStatus(c.NewContext(), c.admin, devcluster.FindHealthProblem)
+	}
 	c.Must(err)
 	return status
 }

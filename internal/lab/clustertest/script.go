@@ -46,6 +46,7 @@ func (c *Cluster) ListEnvironment() []string {
 	c.t.Helper()
 	return []string{
 		"EPOCHLOG_CONTEXT=" + c.GetContextPath(),
+		"EPOCHLOG_LOG=" + c.logName,
 		"PATH=" + filepath.Dir(GetBinary(c.t)) + ":" + os.Getenv("PATH"),
 		"GORACE=" + os.Getenv("GORACE"),
 	}

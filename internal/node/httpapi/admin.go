@@ -20,6 +20,15 @@ type clusterMember interface {
 	GetCredentials() *pki.Credentials
 }
 
+// logSource is what a data node or a witness knows about the logs.
+type logSource interface {
+	// findConfiguration returns nil if the process lacks the log, which is an error only if isLinearizable.
+	findConfiguration(ctx context.Context, selector logSelector, isLinearizable bool) (*topology.View, error)
+	// describeSelf and describeLogs fill in the parts of a report that depend on the kind of process.
+	describeSelf(context.Context, logSelector, *admin.ProcessStatus)
+	describeLogs(pattern string, report *admin.ProcessLogs)
+}
+
 // clusterAPI serves the administration routes that every process has.
 type clusterAPI struct {
 	self clusterMember
@@ -28,27 +37,34 @@ type clusterAPI struct {
 	isMemoryBacked bool
 	// client reaches the other processes under this one's certificate.
 	client *admin.Client
-	// describeSelf fills in the part of a ProcessStatus that depends on the kind
-	// of process.
-	describeSelf func(context.Context, *admin.ProcessStatus)
+	logs   logSource
 }
 
-func newClusterAPI(self clusterMember, process *config.Process, describeSelf func(context.Context, *admin.ProcessStatus)) *clusterAPI {
+func newClusterAPI(self clusterMember, logs logSource, process *config.Process) *clusterAPI {
 	dialer := &transport.Dialer{Credentials: self.GetCredentials(), Cluster: process.Cluster, Proxy: process.Proxy}
 	client := admin.NewClientWithHTTP(dialer.NewHTTPClient(), process.Cluster, process.Witnesses)
-	return &clusterAPI{self: self, name: process.Name, isMemoryBacked: vfs.IsMemoryBacked(process.DataDirectory), client: client, describeSelf: describeSelf}
+	return &clusterAPI{self: self, name: process.Name, isMemoryBacked: vfs.IsMemoryBacked(process.DataDirectory), client: client, logs: logs}
 }
 
 func (a *clusterAPI) listRoutes() []route {
-	return []route{
+	return append(expandLogRoutes([]logRoute{
 		{http.MethodGet, admin.PathProcess, roleAny, a.handleGetProcess},
 		{http.MethodGet, admin.PathStatus, pki.RoleMonitor, a.handleGetStatus},
 		{http.MethodGet, admin.PathCheck, pki.RoleMonitor, a.handleCheck},
 		{http.MethodGet, admin.PathConfiguration, pki.RoleMonitor, a.handleGetConfiguration},
-	}
+	}),
+		route{http.MethodGet, admin.PathProcessLogs, roleAny, a.handleGetProcessLogs},
+		route{http.MethodGet, admin.PathLogs, pki.RoleMonitor, a.handleListLogs},
+	)
 }
 
-// refuseNonMember guards the only route that admits nodes and witnesses.
+// bindClient returns a client of the selected log that knows this process's record of the cluster.
+func (a *clusterAPI) bindClient(selector logSelector) *admin.Client {
+	a.client.LearnConfiguration(a.self.GetConfiguration())
+	return selector.bindClient(a.client)
+}
+
+// refuseNonMember guards the only routes that admit nodes and witnesses.
 func (a *clusterAPI) refuseNonMember(peer pki.Identity) error {
 	configuration := a.self.GetConfiguration()
 	if peer.Role.IsServer() && configuration != nil && !configuration.HasProcess(peer.Name, peer.Role == pki.RoleWitness) {
@@ -57,14 +73,22 @@ func (a *clusterAPI) refuseNonMember(peer pki.Identity) error {
 	return nil
 }
 
-func (a *clusterAPI) handleGetProcess(writer http.ResponseWriter, request *http.Request) error {
+func (a *clusterAPI) handleGetProcess(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 	if err := a.refuseNonMember(getIdentity(request)); err != nil {
 		return err
 	}
-	query := newQuery(request, "known_epoch", "find_serial")
-	knownEpoch := ids.Epoch(query.getUint("known_epoch"))
+	query := newQuery(request, "known_epoch", "known_cluster_epoch", "linearizable", "find_serial")
+	knownEpoch, knownClusterEpoch := ids.Epoch(query.getUint("known_epoch")), ids.ClusterEpoch(query.getUint("known_cluster_epoch"))
+	isLinearizable := query.getBool("linearizable")
 	if query.err != nil {
 		return query.err
+	}
+	found, err := a.logs.findConfiguration(request.Context(), selector, isLinearizable)
+	if err != nil {
+		return err
+	}
+	if found != nil {
+		selector.id = &found.Log // The rest of the status must be about the same log.
 	}
 	status := &admin.ProcessStatus{Name: a.name, MemoryBacked: a.isMemoryBacked, CertificateExpiry: a.self.GetCredentials().GetIdentity().NotAfter}
 	status.Protocol, status.IncompatiblePeers = wire.ProtocolVersion, transport.ListIncompatiblePeers(request.Context())
@@ -74,35 +98,39 @@ func (a *clusterAPI) handleGetProcess(writer http.ResponseWriter, request *http.
 		}
 		status.Presenter = a.client.FindPresenter(request.Context(), configuration, query.getString("find_serial"))
 	}
-	a.describeSelf(request.Context(), status)
+	a.logs.describeSelf(request.Context(), selector, status)
 	// Read last, so that it is no older than the epoch in the rest of the status.
-	if configuration := a.self.GetConfiguration(); configuration != nil && configuration.Epoch > knownEpoch && (status.Node == nil || !status.Node.IsAbandoned) {
+	configuration, err := a.logs.findConfiguration(request.Context(), selector, false)
+	if err != nil {
+		return err
+	}
+	if configuration != nil && (status.Node == nil || !status.Node.IsAbandoned) &&
+		(configuration.Epoch > knownEpoch || knownClusterEpoch != 0 && configuration.ClusterEpoch > knownClusterEpoch) {
 		status.Configuration = configuration
 	}
 	return writeJSON(writer, status)
 }
 
-func (a *clusterAPI) collectStatus(ctx context.Context) (*admin.Status, error) {
-	a.client.LearnConfiguration(a.self.GetConfiguration())
-	status, err := a.client.GetStatus(ctx)
+func (a *clusterAPI) collectStatus(ctx context.Context, selector logSelector) (*admin.Status, error) {
+	status, err := a.bindClient(selector).GetStatus(ctx)
 	if err != nil {
-		return nil, newError(wire.CodeUnavailable, err.Error())
+		return nil, convertLookupError(err)
 	}
 	return status, nil
 }
 
-func (a *clusterAPI) handleGetStatus(writer http.ResponseWriter, request *http.Request) error {
+func (a *clusterAPI) handleGetStatus(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 	if query := newQuery(request); query.err != nil {
 		return query.err
 	}
-	status, err := a.collectStatus(request.Context())
+	status, err := a.collectStatus(request.Context(), selector)
 	if err != nil {
 		return err
 	}
 	return writeJSON(writer, status)
 }
 
-func (a *clusterAPI) handleCheck(writer http.ResponseWriter, request *http.Request) error {
+func (a *clusterAPI) handleCheck(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 	query := newQuery(request, "max_lag")
 	options := admin.CheckOptions{
 		MaxLag:                  query.getDuration("max_lag"),
@@ -112,32 +140,66 @@ func (a *clusterAPI) handleCheck(writer http.ResponseWriter, request *http.Reque
 	if query.err != nil {
 		return query.err
 	}
-	status, err := a.collectStatus(request.Context())
+	status, err := a.collectStatus(request.Context(), selector)
 	if err != nil {
 		return err
 	}
 	return writeJSON(writer, admin.CheckStatus(status, options))
 }
 
-func (a *clusterAPI) handleGetConfiguration(writer http.ResponseWriter, request *http.Request) error {
+func (a *clusterAPI) handleGetConfiguration(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 	query := newQuery(request, "linearizable")
 	isLinearizable := query.getBool("linearizable")
 	if query.err != nil {
 		return query.err
 	}
-	configuration := a.self.GetConfiguration()
-	if isLinearizable {
-		server, isWitness := a.self.(Witness)
-		if !isWitness {
-			return wire.NewError(wire.CodeMalformed, "parameter linearizable requires a witness, but %s is a data node", a.name)
-		}
-		var err error
-		if configuration, err = server.ReadConfiguration(request.Context()); err != nil {
-			return newError(wire.CodeUnavailable, err.Error())
-		}
-	}
-	if configuration == nil {
+	configuration, err := a.logs.findConfiguration(request.Context(), selector, isLinearizable)
+	switch {
+	case err != nil:
+		return err
+	case configuration != nil:
+		return writeJSON(writer, configuration)
+	case selector.isDefault():
 		return wire.NewError(wire.CodeUnavailable, "%s knows no configuration yet", a.name)
+	default:
+		return wire.NewError(wire.CodeNoReplica, "%s has no record of the log %q; a witness with linearizable=true knows whether it exists", a.name, selector.name)
 	}
-	return writeJSON(writer, configuration)
+}
+
+// parseLogPattern returns the parameter "pattern", which is the request's only one.
+func parseLogPattern(request *http.Request) (string, error) {
+	query := newQuery(request, "pattern")
+	if !query.has("pattern") {
+		return "*", query.err
+	}
+	if err := topology.ValidateLogPattern(query.getString("pattern")); err != nil {
+		query.recordError("query parameter pattern: %v", err)
+	}
+	return query.getString("pattern"), query.err
+}
+
+func (a *clusterAPI) handleGetProcessLogs(writer http.ResponseWriter, request *http.Request) error {
+	if err := a.refuseNonMember(getIdentity(request)); err != nil {
+		return err
+	}
+	pattern, err := parseLogPattern(request)
+	if err != nil {
+		return err
+	}
+	report := &admin.ProcessLogs{Name: a.name, Logs: []admin.LogReport{}}
+	a.logs.describeLogs(pattern, report)
+	return writeJSON(writer, report)
+}
+
+func (a *clusterAPI) handleListLogs(writer http.ResponseWriter, request *http.Request) error {
+	pattern, err := parseLogPattern(request)
+	if err != nil {
+		return err
+	}
+	a.client.LearnConfiguration(a.self.GetConfiguration())
+	list, err := a.client.ListLogs(request.Context(), pattern)
+	if err != nil {
+		return convertLookupError(err)
+	}
+	return writeJSON(writer, list)
 }

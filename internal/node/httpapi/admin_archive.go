@@ -7,7 +7,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-func (a *nodeAdminAPI) handleCheckArchive(writer http.ResponseWriter, request *http.Request) error {
+func (a *nodeAPI) handleCheckArchive(writer http.ResponseWriter, request *http.Request) error {
 	parameters := newQuery(request, "from")
 	from := ids.Offset(parameters.getUint("from"))
 	if parameters.err != nil {

@@ -11,10 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -23,44 +22,55 @@ import (
 // so within admin.DefaultReplyTimeout.
 const confirmationTimeout = 500 * time.Millisecond
 
-type nodeAdminAPI struct {
-	node    Node
-	process *config.Process
-	pacer   *digestPacer
+// sumLogEnds grows whenever a log on this node's disk does.
+func (a *hostAPI) sumLogEnds() (sum ids.Position) {
+	for _, node := range a.host.ListReplicas() {
+		sum += node.GetLog().GetState().End.Position
+	}
+	return sum
 }
 
-func listNodeAdminRoutes(node Node, process *config.Process) []route {
-	api := &nodeAdminAPI{node: node, process: process}
-	api.pacer = &digestPacer{getLogEnd: func() ids.Position { return node.GetLog().GetState().End.Position }}
-	return append(newClusterAPI(node, process, api.describeSelf).listRoutes(),
-		route{http.MethodGet, admin.PathSegments, pki.RoleAdmin, api.handleListSegments},
-		route{http.MethodGet, admin.PathDigests, pki.RoleAdmin, api.handleComputeDigests},
-		route{http.MethodGet, admin.PathArchiveCheck, pki.RoleAdmin, api.handleCheckArchive},
-		route{http.MethodGet, admin.PathHistory, pki.RoleMonitor, api.referToWitnesses},
-		route{http.MethodPost, admin.PathChanges, pki.RoleAdmin, api.referToWitnesses},
-		route{http.MethodPost, admin.PathTrim, pki.RoleWriter, api.referToWitnesses},
-	)
+func (a *hostAPI) findConfiguration(_ context.Context, selector logSelector, isLinearizable bool) (*topology.View, error) {
+	if isLinearizable {
+		return nil, wire.NewError(wire.CodeMalformed, "parameter linearizable requires a witness, but %s is a data node", a.process.Name)
+	}
+	if node := findReplica(a.host, selector); node != nil {
+		return node.GetConfiguration(), nil
+	}
+	return nil, nil
 }
 
-func (a *nodeAdminAPI) describeSelf(ctx context.Context, status *admin.ProcessStatus) {
-	status.Node, status.Receivers = new(a.node.GetStatus()), a.node.ListReceivers()
+func (a *hostAPI) describeSelf(ctx context.Context, selector logSelector, status *admin.ProcessStatus) {
+	node := findReplica(a.host, selector)
+	if node == nil {
+		return
+	}
+	status.Node, status.Receivers = new(node.GetStatus()), node.ListReceivers()
 	if status.Node.Primary == nil || !status.Node.Primary.SavedKnown {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	bounds, err := a.node.GetBounds(ctx)
+	bounds, err := node.GetBounds(ctx)
 	if err == nil {
 		status.Bounds = &bounds
 	}
-	status.Node = new(a.node.GetStatus()) // It may have been deposed while it waited.
+	status.Node = new(node.GetStatus()) // It may have been deposed while it waited.
+}
+
+func (a *hostAPI) describeLogs(pattern string, report *admin.ProcessLogs) {
+	for _, node := range a.host.ListReplicas() {
+		if configuration := node.GetConfiguration(); configuration != nil && topology.MatchLogPattern(pattern, configuration.GetName()) {
+			report.Logs = append(report.Logs, admin.NewReplicaLogReport(configuration, node.GetStatus()))
+		}
+	}
 }
 
 // referToWitnesses does not forward the request, because a witness records the
 // certificate of the connection on which a change arrives.
-func (a *nodeAdminAPI) referToWitnesses(_ http.ResponseWriter, request *http.Request) error {
+func (a *hostAPI) referToWitnesses(_ http.ResponseWriter, request *http.Request) error {
 	witnesses := a.process.Witnesses
-	if configuration := a.node.GetConfiguration(); configuration != nil {
+	if configuration := a.cluster.self.GetConfiguration(); configuration != nil {
 		witnesses = admin.ListWitnessEndpoints(configuration)
 	}
 	addresses := make([]string, len(witnesses))
@@ -76,7 +86,7 @@ func (a *nodeAdminAPI) referToWitnesses(_ http.ResponseWriter, request *http.Req
 
 // handleListSegments describes only saved log: an unsaved tail may rightly differ
 // between replicas, and may be truncated. Detached ranges are listed whatever the saved offset is.
-func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, request *http.Request) error {
+func (a *nodeAPI) handleListSegments(writer http.ResponseWriter, request *http.Request) error {
 	if query := newQuery(request); query.err != nil {
 		return query.err
 	}
@@ -102,7 +112,7 @@ func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, request *h
 	return writeJSON(writer, list)
 }
 
-func (a *nodeAdminAPI) handleComputeDigests(writer http.ResponseWriter, request *http.Request) error {
+func (a *nodeAPI) handleComputeDigests(writer http.ResponseWriter, request *http.Request) error {
 	query := newQuery(request, "positions", "busy_rate")
 	expected := fmt.Sprintf("2 to %d increasing integers, separated by commas", admin.MaxDigestRanges+1)
 	positions := parseParameter(query, "positions", expected, parsePositions)
@@ -134,7 +144,7 @@ func (a *nodeAdminAPI) handleComputeDigests(writer http.ResponseWriter, request 
 }
 
 // isInGap reports whether position is between two stored ranges. An empty log calls such a position out of range, not released.
-func (a *nodeAdminAPI) isInGap(position ids.Position) bool {
+func (a *nodeAPI) isInGap(position ids.Position) bool {
 	_, gaps := a.node.GetLog().ListAllSegments()
 	return slices.ContainsFunc(gaps, func(gap ids.Range) bool { return gap.Contains(position) })
 }

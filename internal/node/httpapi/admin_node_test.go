@@ -24,12 +24,12 @@ type fakeNodeWithLog struct {
 
 func (n *fakeNodeWithLog) GetLog() *wal.Log { return n.log }
 
-func newAdminFixture(t *testing.T) (*nodeAdminAPI, *fakeNodeWithLog) {
+func newAdminFixture(t *testing.T) (*nodeAPI, *fakeNodeWithLog) {
 	log, err := wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data"})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	node := &fakeNodeWithLog{log: log}
-	return &nodeAdminAPI{node: node, pacer: &digestPacer{getLogEnd: func() ids.Position { return 0 }}}, node
+	return &nodeAPI{node: node, hostAPI: &hostAPI{pacer: &digestPacer{getLogEnd: func() ids.Position { return 0 }}}}, node
 }
 
 // appendSegment appends a checkpoint at start and one record to an empty log, and returns the log's end.

@@ -15,8 +15,8 @@ const (
 	busyPeriod = time.Second
 )
 
-// digestPacer keeps a verification from delaying the flushes of a log that is
-// being written, and lets it run at full speed otherwise. The measurements are in
+// digestPacer keeps a verification from delaying the flushes of any log that is
+// being written on the node, and lets it run at full speed otherwise. The measurements are in
 // journal/verify.md.
 type digestPacer struct {
 	getLogEnd func() ids.Position

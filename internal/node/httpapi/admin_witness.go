@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/witness"
@@ -24,23 +26,37 @@ type witnessAdminAPI struct {
 }
 
 func listWitnessAdminRoutes(server Witness, process *config.Process) []route {
-	cluster := newClusterAPI(server, process, func(_ context.Context, status *admin.ProcessStatus) {
-		status.Witness = new(server.GetStatus())
-	})
-	api := &witnessAdminAPI{server: server, client: cluster.client}
-	return append(cluster.listRoutes(),
-		route{http.MethodGet, admin.PathHistory, pki.RoleMonitor, api.handleGetHistory},
-		route{http.MethodPost, admin.PathChanges, pki.RoleAdmin, api.handleChange},
-		route{http.MethodPost, admin.PathTrim, pki.RoleWriter, api.handleTrim},
-		route{http.MethodPost, admin.PathTrustDisks, pki.RoleAdmin, api.handleTrustDisks},
+	api := &witnessAdminAPI{server: server}
+	cluster := newClusterAPI(server, api, process)
+	api.client = cluster.client
+	trustDisks := route{http.MethodPost, admin.PathTrustDisks, pki.RoleAdmin, api.handleTrustDisks}
+	return slices.Concat(cluster.listRoutes(), listWitnessOnlyRoutes(api), []route{trustDisks})
+}
+
+// listWitnessOnlyRoutes returns the routes for which a data node refers to the witnesses. It does not use api, which may be nil.
+func listWitnessOnlyRoutes(api *witnessAdminAPI) []route {
+	return append(expandLogRoutes([]logRoute{
+		{http.MethodGet, admin.PathHistory, pki.RoleMonitor, api.handleGetHistory},
+		{http.MethodPost, admin.PathChanges, pki.RoleAdmin, api.handleChange},
+		{http.MethodPost, admin.PathTrim, pki.RoleWriter, api.handleTrim},
+	}),
+		route{http.MethodPost, admin.PathLogs, pki.RoleAdmin, api.handleCreateLogs},
+		route{http.MethodDelete, logPathPattern, pki.RoleAdmin, logHandler(api.handleDeleteLog).serve},
 	)
 }
 
-func (a *witnessAdminAPI) handleGetHistory(writer http.ResponseWriter, request *http.Request) error {
+func (a *witnessAdminAPI) handleGetHistory(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 	if query := newQuery(request); query.err != nil {
 		return query.err
 	}
-	entries := a.server.GetHistory()
+	configuration, err := a.resolveLog(request.Context(), selector)
+	if err != nil {
+		return err
+	}
+	var entries []topology.HistoryEntry
+	if configuration != nil {
+		entries = a.server.GetLogHistory(configuration.Log)
+	}
 	if len(entries) == 0 {
 		return wire.NewError(wire.CodeUnavailable, "this witness has no history yet")
 	}
@@ -56,7 +72,7 @@ func readChangeBody(writer http.ResponseWriter, request *http.Request, body any)
 	return readJSON(writer, request, body)
 }
 
-func (a *witnessAdminAPI) handleChange(writer http.ResponseWriter, request *http.Request) error {
+func (a *witnessAdminAPI) handleChange(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 	// A new member is sync-eligible unless the body says otherwise.
 	var body admin.ChangeRequest
 	body.Member.SyncEligible = true
@@ -69,13 +85,16 @@ func (a *witnessAdminAPI) handleChange(writer http.ResponseWriter, request *http
 	if body.Kind.GetOrigin() != topology.OriginOperator {
 		return wire.NewError(wire.CodeMalformed, "kind %.64q is not a change that an operator may request", body.Kind)
 	}
+	if body.Kind == topology.KindCreateLog {
+		return wire.NewError(wire.CodeMalformed, "a log is created by POST %s, not by a change of another log", admin.PathLogs)
+	}
 	if body.Kind.IsOverride() && body.Offset != 0 && body.Name == "" {
 		return wire.NewError(wire.CodeMalformed, "the override has offset %d but no name; set name to the appointee of the dry run", body.Offset)
 	}
-	return a.executeChange(writer, request, body)
+	return a.executeChange(selector, writer, request, body)
 }
 
-func (a *witnessAdminAPI) handleTrim(writer http.ResponseWriter, request *http.Request) error {
+func (a *witnessAdminAPI) handleTrim(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 	var body admin.TrimRequest
 	if err := readChangeBody(writer, request, &body); err != nil {
 		return err
@@ -84,19 +103,45 @@ func (a *witnessAdminAPI) handleTrim(writer http.ResponseWriter, request *http.R
 		return wire.NewError(wire.CodeMalformed, "the request body has no offset")
 	}
 	change := topology.Change{Kind: topology.KindTrim, Offset: *body.Offset, LogKind: body.LogKind, Request: body.Request, IfEpoch: body.IfEpoch, Reason: body.Reason}
-	return a.executeChange(writer, request, admin.ChangeRequest{Change: change, DryRun: body.DryRun})
+	return a.executeChange(selector, writer, request, admin.ChangeRequest{Change: change, DryRun: body.DryRun})
 }
 
-func (a *witnessAdminAPI) executeChange(writer http.ResponseWriter, request *http.Request, change admin.ChangeRequest) error {
-	identity := getIdentity(request)
-	change.Actor, change.Certificate, change.ByWriter = identity.Name, identity.Serial, !identity.Role.Permits(pki.RoleAdmin)
+func (a *witnessAdminAPI) executeChange(selector logSelector, writer http.ResponseWriter, request *http.Request, change admin.ChangeRequest) error {
+	setActor(&change.Change, request)
 	change.Proposer, change.Successor, change.CommitSet = topology.Process{}, topology.Process{}, nil
 
 	ctx, cancel := context.WithTimeout(request.Context(), changeTimeout)
 	defer cancel()
-	outcome, err := a.client.ExecuteChange(ctx, a.server, change)
+	configuration, err := a.resolveLog(ctx, selector)
+	if err != nil {
+		return err
+	}
+	client, log := a.client, ids.DefaultLog
+	if !selector.isDefault() {
+		client, log = client.ForConfiguration(configuration), configuration.Log
+	}
+	if change.Log != ids.DefaultLog && change.Log != log {
+		return wire.NewError(wire.CodeMalformed, "the body has log %d, but the path names the log %q, whose ID is %d", change.Log, selector.name, log)
+	}
+	change.Log = log
+	setLogIDHeader(writer, log)
+	outcome, err := client.ExecuteChange(ctx, a.server, change)
+	return writeChangeResult(writer, outcome, err)
+}
+
+// setActor takes the author of change from the connection.
+func setActor(change *topology.Change, request *http.Request) {
+	identity := getIdentity(request)
+	change.Actor, change.Certificate, change.ByWriter = identity.Name, identity.Serial, !identity.Role.Permits(pki.RoleAdmin)
+}
+
+// writeChangeResult sends outcome, unless err, an error of witness.Server.Submit, is set.
+func writeChangeResult(writer http.ResponseWriter, outcome any, err error) error {
 	if refusal, found := errors.AsType[*topology.RefusalError](err); found {
 		return newRefusalError(refusal)
+	}
+	if errors.Is(err, witness.ErrUnknownLog) { // It was deleted after the request had resolved its name.
+		return newError(wire.CodeLogDeleted, err.Error())
 	}
 	if errors.Is(err, witness.ErrUnavailable) {
 		return newError(wire.CodeUnavailable, err.Error())

@@ -26,7 +26,7 @@ type appendResponse struct {
 }
 
 func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request) error {
-	message, timeout, err := parseAppendQuery(request)
+	message, timeout, err := a.parseAppendQuery(request)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,8 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 	result := a.node.Append(ctx, message)
 	switch {
 	case result.Code == wire.CodeOK:
-		cursor := wire.Cursor{Offset: result.Offset + ids.Offset(recordCount) - 1, Term: result.Term, Cluster: a.cluster}
+		cursor := wire.Cursor{Offset: result.Offset + ids.Offset(recordCount) - 1, Term: result.Term, Cluster: a.process.Cluster}
+		cursor = cursor.InLog(a.node.GetLogID(), a.logName)
 		return writeJSON(writer, appendResponse{Outcome: OutcomeSaved, Offset: result.Offset, Count: recordCount, Cursor: cursor})
 	case result.Code == wire.CodeDeposed && ctx.Err() != nil:
 		return &Error{
@@ -69,14 +70,14 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 	}
 }
 
-func parseAppendQuery(request *http.Request) (message wire.Append, timeout time.Duration, err error) {
+func (a *nodeAPI) parseAppendQuery(request *http.Request) (message wire.Append, timeout time.Duration, err error) {
 	parameters := newQuery(request, "producer", "sequence", "after", "expected_offset", "timeout")
 	message = wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset}
 	switch {
 	case parameters.has("after") && parameters.has("expected_offset"):
 		parameters.recordError("query parameter after excludes expected_offset")
 	case parameters.has("after"):
-		message.SetCondition(wire.RequireLast(parameters.getCursor("after")))
+		message.SetCondition(wire.RequireLast(a.checkCursor(parameters, parameters.getCursor("after"))))
 	case parameters.has("expected_offset"):
 		message.ExpectedOffset = ids.Offset(parameters.getUint("expected_offset"))
 	}
@@ -86,6 +87,10 @@ func parseAppendQuery(request *http.Request) (message wire.Append, timeout time.
 	if parameters.has("producer") {
 		token := parseParameter(parameters, "producer", "a token from POST /v1/producers", parseProducerToken)
 		message.Producer, message.NotBefore = token.id, token.notBefore
+		if parameters.err == nil && token.log != a.node.GetLogID() {
+			return message, 0, wire.NewError(wire.CodeWrongLog, "the producer belongs to the log with ID %d, but %q has ID %d; "+
+				"it was issued for another log, or for a deleted one of this name", token.log, a.logName, a.node.GetLogID())
+		}
 		if message.Sequence = ids.Sequence(parameters.getUint("sequence")); message.Sequence == 0 {
 			parameters.recordError("query parameter sequence is 0, but sequences start at 1")
 		}
@@ -97,6 +102,14 @@ func parseAppendQuery(request *http.Request) (message wire.Append, timeout time.
 		}
 	}
 	return message, timeout, parameters.err
+}
+
+// checkCursor returns cursor, and records an error in parameters if that belongs to another log.
+func (a *nodeAPI) checkCursor(parameters *query, cursor wire.Cursor) wire.Cursor {
+	if refusal := cursor.CheckLog(a.node.GetLogID(), a.logName); refusal != nil && parameters.err == nil {
+		parameters.err = refusal
+	}
+	return cursor
 }
 
 func (a *nodeAPI) convertAppendResult(result wire.AppendResult) *Error {

@@ -31,6 +31,10 @@ type Error struct {
 	Outcome Outcome `json:"outcome,omitempty"`
 	// Primary is set with the codes not_primary and deposed, if it is known.
 	Primary *wire.Endpoint `json:"primary,omitempty"`
+	// Deleted is set with the code log_deleted, and with unknown_log if the last log of that name was deleted.
+	Deleted bool `json:"deleted,omitempty"`
+	// Replicas is set with the code not_primary by a node that has no replica of the log.
+	Replicas []wire.Endpoint `json:"replicas,omitempty"`
 	// SavedOffset is the end of the log, and is set with the code conflict.
 	SavedOffset *ids.Offset `json:"saved_offset,omitempty"`
 }
@@ -58,6 +62,9 @@ var statusByCode = map[wire.Code]int{
 	wire.CodeMalformed:        http.StatusBadRequest,
 	wire.CodeChecksumMismatch: http.StatusBadRequest,
 	wire.CodeUnknownLog:       http.StatusNotFound,
+	wire.CodeLogDeleted:       http.StatusGone,
+	wire.CodeNoReplica:        http.StatusMisdirectedRequest,
+	wire.CodeWrongLog:         http.StatusConflict,
 	wire.CodeForbidden:        http.StatusForbidden,
 }
 
@@ -66,7 +73,7 @@ func newError(code wire.Code, message string) *Error {
 	if !found {
 		status = http.StatusInternalServerError
 	}
-	return &Error{Status: status, Code: code.String(), Message: message}
+	return &Error{Status: status, Code: code.String(), Message: message, Deleted: code == wire.CodeLogDeleted}
 }
 
 func convertError(err error) *Error {
@@ -92,7 +99,7 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 		err = convertReadError(err)
 	}
 	failure := *convertError(err)
-	if failure.Outcome == "" && request.Method == http.MethodPost {
+	if failure.Outcome == "" && (request.Method == http.MethodPost || request.Method == http.MethodDelete) {
 		failure.Outcome = OutcomeRefused
 		if failure.Status == http.StatusInternalServerError {
 			failure.Outcome = OutcomeUnknown

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -21,13 +22,18 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // fakeNode records appends, and answers with the functions that a test sets.
 type fakeNode struct {
 	Node
+	log ids.LogID
+	// others holds the host's further replicas, by name.
+	others      map[string]*fakeNode
 	credentials *pki.Credentials
 	status      wire.NodeStatus
 	location    wire.Location
@@ -38,6 +44,19 @@ type fakeNode struct {
 	mutex   sync.Mutex
 	appends []wire.Append
 }
+
+// FindReplicaByName makes the replica of `default` its own Host.
+func (n *fakeNode) FindReplicaByName(name string) *fakeNode {
+	if name == topology.DefaultLogName {
+		return n
+	}
+	return n.others[name]
+}
+
+func (n *fakeNode) ListReplicas() []*fakeNode {
+	return append(slices.Collect(maps.Values(n.others)), n)
+}
+func (n *fakeNode) GetLogID() ids.LogID { return n.log }
 
 func (n *fakeNode) Append(ctx context.Context, message wire.Append) wire.AppendResult {
 	if n.onAppend != nil {

@@ -32,14 +32,26 @@ type probe struct {
 	check func(*http.Request) error
 }
 
-func listNodeProbes(node Node) []probe {
-	api := &nodeAPI{node: node}
-	return []probe{
-		{"/livez", checkLive},
-		{"/readyz", func(*http.Request) error { return checkReadable(node.GetStatus()) }},
-		{"/primary", api.checkPrimary},
-		{"/standby", api.checkStandby},
+func listNodeProbes(host Host[Node]) []probe {
+	probes := []probe{{"/livez", checkLive}}
+	for path, check := range map[string]func(*nodeAPI, *http.Request) error{
+		"/readyz":  func(a *nodeAPI, _ *http.Request) error { return checkReadable(a.node.GetStatus()) },
+		"/primary": (*nodeAPI).checkPrimary,
+		"/standby": (*nodeAPI).checkStandby,
+	} {
+		checkLog := func(request *http.Request) error {
+			selector, err := selectLog(request)
+			if err != nil {
+				return convertError(err)
+			}
+			if node := findReplica(host, selector); node != nil {
+				return check(&nodeAPI{node: node, logName: selector.name}, request)
+			}
+			return fmt.Errorf("this node has no replica of the log %q", selector.name)
+		}
+		probes = append(probes, probe{path, checkLog}, probe{getNamedLogPath(path), checkLog})
 	}
+	return probes
 }
 
 // checkLive passes whenever the process answers. A restart helps with none of
@@ -109,7 +121,9 @@ func (p probe) handle(writer http.ResponseWriter, request *http.Request) error {
 }
 
 // NewNodeHealthHandler returns the handler of a data node's health listener.
-func NewNodeHealthHandler(node Node) http.Handler { return newHealthHandler(listNodeProbes(node)) }
+func NewNodeHealthHandler[Replica comparableNode](host Host[Replica]) http.Handler {
+	return newHealthHandler(listNodeProbes(hostAdapter[Replica]{host}))
+}
 
 // newHealthHandler serves probes to anyone, and so sends only a status.
 func newHealthHandler(probes []probe) http.Handler {

@@ -11,7 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-func startHealthListener(t *testing.T, node Node) string {
+func startHealthListener(t *testing.T, node *fakeNode) string {
 	return "http://" + startListener(t, func(ctx context.Context, listener net.Listener) error {
 		return ServeHealth(ctx, listener, NewNodeHealthHandler(node))
 	})

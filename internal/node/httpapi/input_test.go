@@ -70,7 +70,7 @@ func TestDigestCoversTheBodyAsSentInEveryFormat(t *testing.T) {
 func TestOverrideWithAnOffsetAndNoNameIsRefused(t *testing.T) {
 	for _, kind := range []string{"allow_data_loss", "trust_disks"} {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, admin.PathChanges, strings.NewReader(`{"kind":"`+kind+`","offset":5}`))
-		require.ErrorContains(t, new(witnessAdminAPI).handleChange(httptest.NewRecorder(), request), "has offset 5 but no name")
+		require.ErrorContains(t, new(witnessAdminAPI).handleChange(logSelector{}, httptest.NewRecorder(), request), "has offset 5 but no name")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node/metrics"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -19,6 +21,7 @@ import (
 
 // Node is the part of node.Replica that the HTTP interface uses.
 type Node interface {
+	GetLogID() ids.LogID
 	Append(context.Context, wire.Append) wire.AppendResult
 	Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error
 	GetBounds(context.Context) (wire.Bounds, error)
@@ -32,28 +35,95 @@ type Node interface {
 	GetCollector() prometheus.Collector
 }
 
-type nodeAPI struct {
-	node    Node
-	cluster ids.ClusterID
+// Host is the part of node.Host that the HTTP interface uses.
+type Host[Replica any] interface {
+	// FindReplicaByName returns the zero value if there is no open replica.
+	FindReplicaByName(name string) Replica
+	ListReplicas() []Replica
+}
+
+type comparableNode interface {
+	comparable
+	Node
+}
+
+// hostAdapter is a Host without its type of replica.
+type hostAdapter[Replica comparableNode] struct{ host Host[Replica] }
+
+func (h hostAdapter[Replica]) FindReplicaByName(name string) Node {
+	if replica := h.host.FindReplicaByName(name); replica != *new(Replica) {
+		return replica
+	}
+	return nil
+}
+
+func (h hostAdapter[Replica]) ListReplicas() (nodes []Node) {
+	for _, replica := range h.host.ListReplicas() {
+		nodes = append(nodes, replica)
+	}
+	return nodes
+}
+
+// findReplica returns nil unless host has a replica of the selected log.
+func findReplica(host Host[Node], selector logSelector) Node {
+	if node := host.FindReplicaByName(selector.name); node != nil && selector.matches(node.GetLogID()) {
+		return node
+	}
+	return nil
+}
+
+// hostAPI holds what the logs of a data node share.
+type hostAPI struct {
+	host    Host[Node]
+	process *config.Process
+	cluster *clusterAPI
 	bodies  bodyBudget
+	pacer   *digestPacer
+}
+
+// nodeAPI serves one request from one replica.
+type nodeAPI struct {
+	*hostAPI
+	node    Node
+	logName string
 }
 
 // NewNodeHandler returns the handler of a data node's TLS port.
-func NewNodeHandler(node Node, process *config.Process) http.Handler {
-	return newRouter(listNodeRoutes(node, process))
+func NewNodeHandler[Replica comparableNode](host Host[Replica], process *config.Process) http.Handler {
+	return newRouter(listNodeRoutes(hostAdapter[Replica]{host}, process))
 }
 
-func listNodeRoutes(node Node, process *config.Process) []route {
-	api := &nodeAPI{node: node, cluster: process.Cluster, bodies: newBodyBudget()}
-	routes := []route{
-		{http.MethodPost, "/v1/producers", pki.RoleWriter, api.handleCreateProducer},
-		{http.MethodPost, "/v1/records", pki.RoleWriter, api.handleAppend},
-		{http.MethodGet, "/v1/records", pki.RoleReader, api.handleReadStream},
-		{http.MethodGet, "/v1/records/{offset}", pki.RoleReader, api.handleReadRecord},
-		{http.MethodGet, "/v1/bounds", pki.RoleReader, api.handleGetBounds},
+func listNodeRoutes(host Host[Node], process *config.Process) []route {
+	api := &hostAPI{host: host, process: process, bodies: newBodyBudget()}
+	defaultNode := host.FindReplicaByName(topology.DefaultLogName)
+	api.cluster, api.pacer = newClusterAPI(defaultNode, api, process), &digestPacer{getLogEnd: api.sumLogEnds}
+	routes := expandLogRoutes([]logRoute{
+		{http.MethodPost, "/v1/producers", pki.RoleWriter, api.withReplica((*nodeAPI).handleCreateProducer)},
+		{http.MethodPost, "/v1/records", pki.RoleWriter, api.withReplica((*nodeAPI).handleAppend)},
+		{http.MethodGet, "/v1/records", pki.RoleReader, api.withReplica((*nodeAPI).handleReadStream)},
+		{http.MethodGet, "/v1/records/{offset}", pki.RoleReader, api.withReplica((*nodeAPI).handleReadRecord)},
+		{http.MethodGet, "/v1/bounds", pki.RoleReader, api.withReplica((*nodeAPI).handleGetBounds)},
+		{http.MethodGet, admin.PathSegments, pki.RoleAdmin, api.withReplica((*nodeAPI).handleListSegments)},
+		{http.MethodGet, admin.PathDigests, pki.RoleAdmin, api.withReplica((*nodeAPI).handleComputeDigests)},
+		{http.MethodGet, admin.PathArchiveCheck, pki.RoleAdmin, api.withReplica((*nodeAPI).handleCheckArchive)},
+	})
+	for _, entry := range listWitnessOnlyRoutes(nil) {
+		entry.handle = api.referToWitnesses
+		routes = append(routes, entry)
 	}
-	routes = append(routes, listCommonRoutes(listNodeProbes(node), metrics.NewNodeRegistry(node))...)
-	return append(routes, listNodeAdminRoutes(node, process)...)
+	return slices.Concat(routes, api.cluster.listRoutes(), listCommonRoutes(listNodeProbes(host), metrics.NewNodeRegistry(defaultNode)))
+}
+
+// withReplica adapts a handler that needs this node's replica of the log.
+func (a *hostAPI) withReplica(handle func(*nodeAPI, http.ResponseWriter, *http.Request) error) logHandler {
+	return func(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
+		node := findReplica(a.host, selector)
+		if node == nil {
+			return referToReplicas(request.Context(), a.cluster, selector)
+		}
+		setLogIDHeader(writer, node.GetLogID())
+		return handle(&nodeAPI{hostAPI: a, node: node, logName: selector.name}, writer, request)
+	}
 }
 
 func (a *nodeAPI) handleGetBounds(writer http.ResponseWriter, request *http.Request) error {

@@ -9,6 +9,11 @@ info:
     reader, and reader includes monitor. `any` also admits nodes and witnesses.
     `x-served-by` lists the kinds of process that have the route.
 
+    An operation with `x-log-path` concerns the log `default`, and on a data node or under /v1 it serves any log at that
+    path. There it also takes the query parameter `log_id`, and fails with 410 log_deleted unless the log of that name
+    has that ID. A name that no log has gets 404 unknown_log. A data node without a replica of the log answers a
+    request for data with 421 not_primary, and names the primary and the replicas.
+
     Responses may gain fields. Unknown or repeated query parameters and fields of a request are refused.
 servers:
   - url: https://{address}
@@ -20,6 +25,7 @@ paths:
   /v1/producers:
     post:
       operationId: createProducer
+      x-log-path: /v1/logs/{log}/producers
       summary: Get a producer, which makes appends safe to retry
       description: |
         Send to the primary. The token is valid across failovers, until the producer has been idle for
@@ -38,6 +44,7 @@ paths:
   /v1/records:
     post:
       operationId: appendRecords
+      x-log-path: /v1/logs/{log}/records
       summary: Append one record or an atomic batch
       description: |
         Send to the primary. Only status 200 means saved. Any other response without
@@ -100,6 +107,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: readRecords
+      x-log-path: /v1/logs/{log}/records
       summary: Read or follow saved records, on any data node
       tags: [data]
       x-role: reader
@@ -148,6 +156,7 @@ paths:
   /v1/records/{offset}:
     get:
       operationId: readRecord
+      x-log-path: /v1/logs/{log}/records/{offset}
       summary: Read the bytes of one saved record, on any data node
       tags: [data]
       x-role: reader
@@ -173,6 +182,7 @@ paths:
   /v1/bounds:
     get:
       operationId: getBounds
+      x-log-path: /v1/logs/{log}/bounds
       summary: Get the first offset and the linearizable saved offset, from the primary
       tags: [data]
       x-role: reader
@@ -186,6 +196,7 @@ paths:
   /v1/trim:
     post:
       operationId: trimLog
+      x-log-path: /v1/logs/{log}/trim
       summary: Discard the history before an offset
       description: A data node answers 421 with the addresses of the witnesses.
       tags: [data]
@@ -201,6 +212,7 @@ paths:
   /v1/changes:
     post:
       operationId: submitChange
+      x-log-path: /v1/logs/{log}/changes
       summary: Commit or plan a configuration change
       description: |
         It returns once the change is committed; getStatus shows the data nodes carrying it out.
@@ -211,6 +223,62 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangeOutcome"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/logs:
+    get:
+      operationId: listLogs
+      summary: Summarize the logs, from one request to each process
+      tags: [administration]
+      x-role: monitor
+      x-served-by: [node, witness]
+      parameters: [{$ref: "#/components/parameters/Pattern"}]
+      responses:
+        "200":
+          description: The same document as `epochlog log list --json`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LogList"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createLogs
+      summary: Create logs, or plan that
+      description: |
+        It returns once the logs are committed; listLogs shows when they are writable. A name that exists with the
+        requested placement and policy counts as done, so a retry is safe. After a refusal, no log was created.
+        A data node answers 421 with the addresses of the witnesses.
+      tags: [administration]
+      x-role: admin
+      x-served-by: [node, witness]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CreateLogsRequest"}}}
+      responses:
+        "200":
+          description: One entry for each name, in the order of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  dry_run: {type: boolean}
+                  logs: {type: array, items: {$ref: "#/components/schemas/LogCreation"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/logs/{log}:
+    delete:
+      operationId: deleteLog
+      summary: Delete a log, or plan that
+      description: A data node answers 421 with the addresses of the witnesses. A retry with log_id gets 410 log_deleted.
+      tags: [administration]
+      x-role: admin
+      x-served-by: [node, witness]
+      parameters:
+        - {name: log, in: path, required: true, schema: {type: string}}
+        - {name: log_id, in: query, schema: {type: integer, format: int64}, description: Delete only the log with this ID.}
+        - {name: dry_run, in: query, schema: {type: boolean}}
+        - {name: if_epoch, in: query, schema: {type: integer, format: int64}}
+        - {name: reason, in: query, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/ChangeOutcome"}
         default: {$ref: "#/components/responses/Error"}
@@ -248,7 +316,8 @@ paths:
   /v1/status:
     get:
       operationId: getStatus
-      summary: Get the status of the whole cluster, as this process can reach it
+      x-log-path: /v1/logs/{log}/status
+      summary: Get the status of a log and the witnesses, as this process can reach it
       tags: [administration]
       x-role: monitor
       x-served-by: [node, witness]
@@ -261,6 +330,7 @@ paths:
   /v1/check:
     get:
       operationId: checkCluster
+      x-log-path: /v1/logs/{log}/check
       summary: Grade the cluster's health and risks
       tags: [administration]
       x-role: monitor
@@ -276,6 +346,7 @@ paths:
   /v1/history:
     get:
       operationId: getHistory
+      x-log-path: /v1/logs/{log}/history
       summary: List the epochs, oldest first
       description: A data node answers 421 with the addresses of the witnesses.
       tags: [administration]
@@ -292,6 +363,7 @@ paths:
   /v1/configuration:
     get:
       operationId: getConfiguration
+      x-log-path: /v1/logs/{log}/configuration
       summary: Get the newest configuration that this process knows
       tags: [administration]
       x-role: monitor
@@ -307,12 +379,15 @@ paths:
   /v1/process:
     get:
       operationId: getProcess
+      x-log-path: /v1/logs/{log}/process
       summary: Get this process's own status, from which getStatus is assembled
       tags: [administration]
       x-role: any
       x-served-by: [node, witness]
       parameters:
         - {name: known_epoch, in: query, schema: {type: integer, format: int64}, description: Omit the configuration unless it is newer.}
+        - {name: known_cluster_epoch, in: query, schema: {type: integer, format: int64}, description: Include it if its cluster_epoch is newer.}
+        - {name: linearizable, in: query, schema: {type: boolean}, description: Only on a witness. Fail unless a majority confirms that the log exists.}
         - {name: find_serial, in: query, schema: {type: string}, description: Only for witnesses. Find the process that presents this certificate.}
       responses:
         "200":
@@ -320,9 +395,24 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ProcessStatus"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/process/logs:
+    get:
+      operationId: getProcessLogs
+      summary: Get what this process knows about each of its logs, from which listLogs is assembled
+      tags: [administration]
+      x-role: any
+      x-served-by: [node, witness]
+      parameters: [{$ref: "#/components/parameters/Pattern"}]
+      responses:
+        "200":
+          description: The process's name and logs.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/segments:
     get:
       operationId: listSegments
+      x-log-path: /v1/logs/{log}/segments
       summary: List the segments of this node's saved log
       tags: [administration]
       x-role: admin
@@ -336,6 +426,7 @@ paths:
   /v1/digests:
     get:
       operationId: computeDigests
+      x-log-path: /v1/logs/{log}/digests
       summary: Reread ranges of this node's log from disk, as `epochlog verify` does
       tags: [administration]
       x-role: admin
@@ -359,6 +450,7 @@ paths:
   /v1/archive/check:
     get:
       operationId: checkArchive
+      x-log-path: /v1/logs/{log}/archive/check
       summary: Reread the archive for about two seconds, as `epochlog verify` does
       tags: [administration]
       x-role: admin
@@ -398,6 +490,7 @@ paths:
   /readyz:
     get:
       operationId: checkReady
+      x-log-path: /v1/logs/{log}/readyz
       summary: Passes while a data node serves reads, or a witness votes
       tags: [monitoring]
       x-role: monitor
@@ -407,6 +500,7 @@ paths:
   /primary:
     get:
       operationId: checkPrimary
+      x-log-path: /v1/logs/{log}/primary
       summary: Passes if other processes confirm, now, that this node is the primary
       tags: [monitoring]
       x-role: monitor
@@ -416,6 +510,7 @@ paths:
   /standby:
     get:
       operationId: checkStandby
+      x-log-path: /v1/logs/{log}/standby
       summary: Passes on a synchronous or async standby that serves reads
       tags: [monitoring]
       x-role: monitor
@@ -455,6 +550,11 @@ components:
       description: |
         The sha-256, sha-512 or crc32c of the body (RFC 9530), in the header or the trailer.
         A body that does not match is refused with the code checksum_mismatch.
+    Pattern:
+      name: pattern
+      in: query
+      schema: {type: string, default: "*", example: "lab-*"}
+      description: Only the logs whose names match. It may have *, ? and ranges such as [a-c].
     MinOffset:
       name: min_offset
       in: query
@@ -495,8 +595,10 @@ components:
         outcome:
           type: string
           enum: [refused, unknown]
-          description: Set for a POST. A refused retry does not settle an earlier attempt whose outcome was unknown.
+          description: Set for a POST or DELETE. A refused retry does not settle an earlier attempt whose outcome was unknown.
         primary: {$ref: "#/components/schemas/Endpoint"}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
+        deleted: {type: boolean, description: The log that the request names is known to have been deleted.}
         saved_offset: {$ref: "#/components/schemas/Offset"}
     Endpoint:
       type: object
@@ -505,7 +607,9 @@ components:
         address: {type: string}
     Cursor:
       type: string
-      description: OFFSET:TERM:CLUSTER of a record. A reader takes CLUSTER from the header Epochlog-Cluster.
+      description: |
+        OFFSET:TERM:CLUSTER of a record, followed by :LOG_NAME:LOG_ID in any log but `default`.
+        A reader takes all that follows TERM from the header Epochlog-Cluster.
     AppendResponse:
       type: object
       required: [outcome, offset, count, cursor]
@@ -573,7 +677,8 @@ components:
         kind:
           type: string
           enum: [add_standby, remove_standby, resync_standby, add_witness, remove_witness, set_policy, set_member, trim,
-                 request_switchover, pause_failover, set_database, revoke, trust_disks, allow_data_loss, trust_offsets]
+                 request_switchover, pause_failover, set_database, revoke, trust_disks, allow_data_loss, trust_offsets,
+                 set_placement, delete_log, rebalance]
         request_id: {type: string, description: A unique string. A retry with the same one is applied once.}
         if_epoch: {type: integer, format: int64, description: Refuse the change unless this is the newest epoch.}
         reason: {type: string, description: Kept in the history.}
@@ -587,6 +692,64 @@ components:
         until: {type: string, format: date-time, description: "For pause_failover. Without it, failover resumes."}
         database: {$ref: "#/components/schemas/Database"}
         revocation: {$ref: "#/components/schemas/Revocation"}
+        placement:
+          type: object
+          description: For set_placement. Without all and replicas, the cluster chooses.
+          properties:
+            all: {type: boolean}
+            replicas: {type: object, additionalProperties: {type: integer}, description: The count for each site.}
+            home_site: {type: string}
+    CreateLogsRequest:
+      type: object
+      required: [names]
+      properties:
+        names: {type: array, minItems: 1, maxItems: 500, items: {type: string, pattern: "^[a-z0-9][a-z0-9._-]{0,62}$"}}
+        replicas: {type: string, default: auto, example: "main=4,east=1", description: "Counts by site, all or auto."}
+        home_site: {type: string}
+        policy: {type: object, additionalProperties: {type: string}, description: "Settings, as `epochlog policy set` takes them."}
+        request_id: {type: string}
+        reason: {type: string}
+        dry_run: {type: boolean}
+    LogCreation:
+      type: object
+      properties:
+        name: {type: string}
+        id: {type: integer, format: int64, description: It is 0 for a log that a dry run would create.}
+        primary: {type: string}
+        replicas: {type: array, items: {type: string}}
+        already_done: {type: boolean}
+        warning: {type: string, description: Why the log cannot go on after the loss of one node.}
+    LogList:
+      type: object
+      properties:
+        logs: {type: array, items: {$ref: "#/components/schemas/LogSummary"}}
+        witness_majority: {type: boolean, description: "If false, logs may be missing, and deleted ones may be included."}
+        unreachable: {type: object, additionalProperties: {type: string}, description: "Why each silent process has not answered, by name."}
+    LogSummary:
+      type: object
+      properties:
+        name: {type: string}
+        id: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        term: {type: integer, format: int64}
+        log_kind: {type: string, enum: [records, postgres]}
+        primary: {type: string}
+        writable: {type: boolean, description: What the primary reports. getStatus also makes it confirm its term.}
+        reason: {type: string}
+        command: {type: string}
+        replicas: {type: array, items: {type: string}}
+        synchronous: {type: array, items: {type: string}}
+        joining: {type: array, items: {type: string}}
+        retiring: {type: array, items: {type: string}}
+        needs_resync: {type: array, items: {type: string}}
+        unreadable: {type: array, items: {type: string}}
+        placement: {type: string}
+        home_site: {type: string}
+        move: {type: string, description: The next step toward the placement. It is absent once the log has that.}
+        move_blocked: {type: boolean}
+        saved_offset: {$ref: "#/components/schemas/OptionalInteger"}
+        retained_bytes: {$ref: "#/components/schemas/OptionalInteger"}
+        write_bytes_per_second: {$ref: "#/components/schemas/OptionalInteger"}
     ChangeOutcome:
       type: object
       properties:
@@ -598,6 +761,7 @@ components:
         copy_bytes: {type: integer, format: int64}
         free_bytes: {type: integer, format: int64}
         site: {type: object, description: The changed site's name and members afterwards.}
+        moves: {type: array, items: {type: object}, description: What a rebalance would move now.}
         notes: {type: array, items: {type: string}}
         risks: {type: array, items: {type: string}, description: What the change destroys or weakens. Read them in a dry run first.}
         evidence: {type: object, description: The reports on which an override appoints a primary.}
@@ -665,6 +829,8 @@ components:
     Status:
       type: object
       properties:
+        log: {type: string}
+        log_id: {type: integer, format: int64}
         cluster: {type: string}
         time: {type: string, format: date-time}
         epoch: {type: integer, format: int64}

@@ -29,6 +29,7 @@ type openAPIParameter struct {
 type openAPI struct {
 	Paths map[string]map[string]struct {
 		Role       string   `yaml:"x-role"`
+		LogPath    string   `yaml:"x-log-path"`
 		ServedBy   []string `yaml:"x-served-by"`
 		Parameters []openAPIParameter
 	}
@@ -54,7 +55,7 @@ func TestOpenAPIMatchesRouteTables(t *testing.T) {
 	credentials := pkitest.NewAuthority(t).IssueCredentials(pki.RoleNode, "main-1")
 	var served, documented []string
 	for kind, routes := range map[string][]route{
-		"node":    listNodeRoutes(&fakeNode{credentials: credentials}, &config.Process{}),
+		"node":    listNodeRoutes(hostAdapter[*fakeNode]{&fakeNode{credentials: credentials}}, &config.Process{}),
 		"witness": listWitnessRoutes(&fakeWitness{credentials: credentials}, &config.Process{}),
 	} {
 		for _, entry := range routes {
@@ -65,6 +66,9 @@ func TestOpenAPIMatchesRouteTables(t *testing.T) {
 		for method, operation := range operations {
 			for _, kind := range operation.ServedBy {
 				documented = append(documented, fmt.Sprintln(path, strings.ToUpper(method), kind, operation.Role))
+				if operation.LogPath != "" && (kind == "node" || strings.HasPrefix(path, "/v1/")) {
+					documented = append(documented, fmt.Sprintln(operation.LogPath, strings.ToUpper(method), kind, operation.Role))
+				}
 			}
 		}
 	}
@@ -116,6 +120,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		"TrimRequest": admin.TrimRequest{}, "ChangeRequest": admin.ChangeRequest{}, "ChangeOutcome": admin.Outcome{},
 		"HistoryEntry": topology.HistoryEntry{}, "Configuration": configuration{}, "Member": topology.Member{},
 		"Witness": topology.Witness{}, "Revocation": topology.Revocation{}, "Status": admin.Status{}, "MemberStatus": admin.MemberStatus{},
+		"CreateLogsRequest": admin.CreateLogsRequest{}, "LogCreation": admin.LogCreation{}, "LogList": admin.LogList{}, "LogSummary": admin.LogSummary{},
 		"Database": topology.Database{}, "DatabaseStatus": admin.DatabaseStatus{},
 		"WitnessStatus": admin.WitnessStatus{}, "Finding": admin.Finding{}, "CheckReport": admin.CheckReport{},
 		"ProcessStatus": admin.ProcessStatus{}, "Point": ids.Point{}, "SegmentList": admin.SegmentList{}, "Digest": admin.Digest{},

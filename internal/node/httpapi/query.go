@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
 )
@@ -23,17 +24,25 @@ type query struct {
 // newQuery refuses parameters that are repeated or not among names: to ignore
 // a mistyped expected_offset would make a conditional append unconditional.
 func newQuery(request *http.Request, names ...string) *query {
+	parsed := parseQuery(request)
+	if request.PathValue("log") != "" {
+		names = append(slices.Clip(names), admin.ParameterLogID) // selectLog has applied it.
+	}
+	for _, name := range slices.Sorted(maps.Keys(parsed.values)) {
+		if !slices.Contains(names, name) {
+			parsed.recordError("unknown query parameter %q; %s accepts [%s]", name, request.URL.Path, strings.Join(names, ", "))
+		} else if len(parsed.values[name]) > 1 {
+			parsed.recordError("query parameter %s is repeated", name)
+		}
+	}
+	return parsed
+}
+
+func parseQuery(request *http.Request) *query {
 	values, err := url.ParseQuery(request.URL.RawQuery)
 	parsed := &query{values: values}
 	if err != nil {
 		parsed.recordError("invalid query string: %v", err)
-	}
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		if !slices.Contains(names, name) {
-			parsed.recordError("unknown query parameter %q; %s accepts [%s]", name, request.URL.Path, strings.Join(names, ", "))
-		} else if len(values[name]) > 1 {
-			parsed.recordError("query parameter %s is repeated", name)
-		}
 	}
 	return parsed
 }

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -14,6 +15,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
 )
+
+// firstCursorPrefix is OFFSET:TERM: for offset 0 and term 1.
+const firstCursorPrefix = "0:1:"
 
 // lagReport is a wire.Lag with its staleness in seconds.
 type lagReport struct {
@@ -44,13 +48,14 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 	if message.PreviousTerm = ids.Term(parameters.getUint("previous_term")); message.PreviousTerm != 0 && message.From == nil {
 		parameters.recordError("query parameter previous_term requires from")
 	}
-	if message.PreviousCluster = ids.ClusterID(parameters.getString("previous_cluster")); parameters.has("previous_cluster") && message.From == nil {
+	message.PreviousCluster = a.getPreviousCluster(parameters)
+	if parameters.has("previous_cluster") && message.From == nil {
 		parameters.recordError("query parameter previous_cluster requires from")
 	}
 	if parameters.has("after") && (parameters.has("from") || parameters.has("since")) {
 		parameters.recordError("query parameter after excludes from and since")
 	}
-	if after := parameters.getCursor("after"); after != (wire.Cursor{}) {
+	if after := a.checkCursor(parameters, parameters.getCursor("after")); after != (wire.Cursor{}) {
 		message.From, message.PreviousTerm, message.PreviousCluster = new(after.Offset+1), after.Term, after.Cluster
 	}
 	if message.Count = parameters.getUint("count"); message.Count == 0 && parameters.has("count") {
@@ -64,7 +69,7 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 		return parameters.err
 	}
 
-	writer.Header().Set("Epochlog-Cluster", string(a.cluster))
+	writer.Header().Set("Epochlog-Cluster", a.formatCursorSuffix())
 	stream := &recordStream{responseSender: responseSender{writer}, prefersText: encoding == "text"}
 	err := a.node.Read(request.Context(), message, stream)
 	switch {
@@ -79,6 +84,25 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 		panic(http.ErrAbortHandler)
 	}
 	return err
+}
+
+// formatCursorSuffix returns what follows OFFSET:TERM: in the cursors of this log, so a reader builds those of every log alike.
+func (a *nodeAPI) formatCursorSuffix() string {
+	cursor := wire.Cursor{Term: 1, Cluster: a.process.Cluster}.InLog(a.node.GetLogID(), a.logName)
+	return strings.TrimPrefix(cursor.String(), firstCursorPrefix)
+}
+
+// getPreviousCluster parses a result of formatCursorSuffix, which must be that of this log.
+func (a *nodeAPI) getPreviousCluster(parameters *query) ids.ClusterID {
+	suffix := parameters.getString("previous_cluster")
+	if suffix == "" || a.node.GetLogID() == ids.DefaultLog && !strings.Contains(suffix, ":") {
+		return ids.ClusterID(suffix)
+	}
+	cursor := parseParameter(parameters, "previous_cluster", "the header Epochlog-Cluster of a read", func(text string) (cursor wire.Cursor, err error) {
+		err = cursor.UnmarshalText([]byte(firstCursorPrefix + text))
+		return cursor, err
+	})
+	return a.checkCursor(parameters, cursor).Cluster
 }
 
 // handleReadRecord sends one record as it is stored.

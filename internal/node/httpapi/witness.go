@@ -9,6 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node/metrics"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -19,9 +20,11 @@ type Witness interface {
 	TrustDisks() (wasWaiting bool, err error)
 	RestoreConfiguration(restored *topology.View, actor string) (wasWaiting bool, err error)
 	GetStatus() witness.Status
-	GetHistory() []topology.HistoryEntry
+	GetLogStatus(ids.LogID) witness.Status
+	GetLogHistory(ids.LogID) []topology.HistoryEntry
+	FindLog(name string) *topology.View
 	GetConfiguration() *topology.View
-	ReadConfiguration(context.Context) (*topology.View, error)
+	ReadLog(ctx context.Context, name string) (*topology.View, error)
 	GetCredentials() *pki.Credentials
 }
 

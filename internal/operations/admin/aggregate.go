@@ -7,10 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/witness"
 )
+
+const noReplicaProblem = "it has no open replica of the log"
 
 // processReply is the result of one status request.
 type processReply struct {
@@ -30,6 +33,8 @@ func (r replySet) findProcess(name, address string) (process *ProcessStatus, pro
 		return nil, "no reply yet"
 	case reply.err != nil:
 		return nil, reply.err.Error()
+	case reply.process.Node == nil && reply.process.Witness == nil:
+		return nil, noReplicaProblem
 	default:
 		return reply.process, ""
 	}
@@ -39,6 +44,8 @@ func (r replySet) findProcess(name, address string) (process *ProcessStatus, pro
 func buildStatus(configuration *topology.View, replies replySet, now time.Time) *Status {
 	status := &Status{
 		Cluster:       configuration.ClusterID,
+		Log:           configuration.GetName(),
+		LogID:         configuration.Log,
 		Time:          now,
 		Epoch:         configuration.Epoch,
 		Term:          configuration.Term,
@@ -80,7 +87,10 @@ func (s *Status) addWitnesses(replies replySet) {
 		var process *ProcessStatus
 		process, entry.Detail = replies.findProcess(member.Name, member.Address)
 		if process != nil && process.Witness != nil {
-			report := process.Witness
+			report := new(*process.Witness)
+			if s.LogID != ids.DefaultLog && !report.IsVoting() { // Only an override of the cluster restores a vote.
+				addLogFlags(topology.DefaultLogName, &report.Command, &report.WaitingFor)
+			}
 			entry.report, entry.Reachable, entry.CertificateExpiry = report, true, process.CertificateExpiry
 			entry.Epoch, entry.Detail, entry.NeedsTrustDisks = new(report.Epoch), report.WaitingFor, report.NeedsTrustDisks
 			entry.Leader = report.State == witness.StateLeader

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
@@ -46,6 +48,7 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	findings := append(findingList{}, status.Findings...)
 	findings = append(findings, CheckWitnessPlacement(status.Configuration)...)
 	findings.checkCertificates(status, options)
+	findings.checkPlacement(status.Configuration)
 	if options.Context != nil {
 		findings.checkContext(status.Configuration, options.Context)
 	}
@@ -55,16 +58,46 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 		findings.checkDisk(status, member)
 		findings.checkLag(member, options.MaxLag)
 	}
-	report := CheckReport{Severity: SeverityOK, Findings: sortFindings(findings)}
-	report.Summary = fmt.Sprintf("%s accepts writes in epoch %d, with %d data nodes and %d witnesses",
+	addLogFlagsToFindings(status.hintLogName, findings)
+	summary := fmt.Sprintf("%s accepts writes in epoch %d, with %d data nodes and %d witnesses",
 		status.Primary, status.Epoch, len(status.Members), len(status.Witnesses))
 	if status.Bottleneck != nil {
-		report.Summary += "; the commit latency is " + status.Bottleneck.String()
+		summary += "; the commit latency is " + status.Bottleneck.String()
 	}
+	return gradeFindings(findings, summary)
+}
+
+// MergeCheckReports grades the logs with the given names together. A finding that several of them have is listed once, with their names.
+func MergeCheckReports(names []string, reports []CheckReport) CheckReport {
+	findings, namesByFinding := []Finding{}, map[Finding][]string{}
+	for index, report := range reports {
+		for _, finding := range report.Findings {
+			if namesByFinding[finding] == nil {
+				findings = append(findings, finding)
+			}
+			namesByFinding[finding] = append(namesByFinding[finding], names[index])
+		}
+	}
+	for index, finding := range findings {
+		findings[index].Message = FormatLogNames(namesByFinding[finding]) + ": " + finding.Message
+	}
+	return gradeFindings(findings, "writes are accepted by "+describeLogs(names))
+}
+
+// gradeFindings returns a report whose summary is that of the worst finding, or else healthySummary.
+func gradeFindings(findings []Finding, healthySummary string) CheckReport {
+	report := CheckReport{Severity: SeverityOK, Summary: healthySummary, Findings: sortFindings(findings)}
 	if len(findings) > 0 && findings[0].Severity != SeverityOK {
 		report.Severity, report.Summary = findings[0].Severity, findings[0].Message
 	}
 	return report
+}
+
+// checkPlacement concerns the logs whose placement an operator chose, and leaves a single copy to CheckCopyCount.
+func (l *findingList) checkPlacement(configuration *topology.View) {
+	if weakness := placement.FindWeakness(configuration); weakness != "" && configuration.Log != ids.DefaultLog && configuration.Policy.SyncStandbys > 0 {
+		l.add(SeverityWarning, "weak_placement", "epochlog log place "+configuration.Name+" --replicas SITE=COUNT", "%s", weakness)
+	}
 }
 
 // checkLag passes an async standby only if its lag is known. One that is unreachable has a finding already.
@@ -141,7 +174,7 @@ func (l *findingList) checkCertificates(status *Status, options CheckOptions) {
 
 // checkContext warns well before the last address that a context lists is gone.
 func (l *findingList) checkContext(configuration *topology.View, clientContext *config.Context) {
-	seeds, current := slices.Concat(clientContext.Nodes, clientContext.Witnesses), listEndpoints(configuration)
+	seeds, current := slices.Concat(clientContext.Nodes, clientContext.Witnesses), listClusterEndpoints(configuration)
 	staleCount := 0
 	for _, seed := range seeds {
 		if !slices.ContainsFunc(current, func(endpoint wire.Endpoint) bool { return endpoint.Name == seed.Name }) {

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,7 +48,7 @@ const (
 	maxResponseBytes = 256 << 20
 )
 
-// Client administers one cluster over HTTP. It is safe for concurrent use.
+// Client administers one log over HTTP: `default`, and with it the cluster, unless it comes from ForLog. It is safe for concurrent use.
 type Client struct {
 	// ReplyTimeout is how long a process may take to report its status before
 	// it counts as unreachable. Set it before the first call.
@@ -58,6 +59,12 @@ type Client struct {
 	http    *http.Client
 	// revocations holds those of every configuration that the client was offered.
 	revocations *pki.LearnedRevocations
+
+	// root is the client on which ForLog was called with logName. Both are empty in that one.
+	root    *Client
+	logName string
+	// log is the ids.LogID to which logName has resolved. It changes at most once.
+	log atomic.Uint64
 
 	mutex sync.Mutex
 	// configuration is the newest one seen. Its addresses replace the seeds.
@@ -120,7 +127,7 @@ func (c *Client) LearnConfiguration(offered *topology.View) *topology.View {
 func (c *Client) learnConfigurationFrom(offered *topology.View, source *pki.Identity) *topology.View {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if offered == nil || offered.ClusterID != c.cluster {
+	if offered == nil || offered.ClusterID != c.cluster || offered.Log != c.getLogID() {
 		return c.configuration
 	}
 	c.revocations.Merge(offered.Revocations)
@@ -128,10 +135,15 @@ func (c *Client) learnConfigurationFrom(offered *topology.View, source *pki.Iden
 	switch {
 	case c.checkSource(source) != nil:
 	case c.configuration == nil, c.checkSource(c.source) != nil, wasAbandoned && !isAbandoned,
-		wasAbandoned == isAbandoned && offered.Epoch > c.configuration.Epoch:
+		wasAbandoned == isAbandoned && isNewer(offered, c.configuration):
 		c.configuration, c.source = offered, source
 	}
 	return c.configuration
+}
+
+// isNewer orders two configurations of one log. The cluster's record changes without an epoch of any log but `default`.
+func isNewer(offered, known *topology.View) bool {
+	return offered.Epoch > known.Epoch || offered.Epoch == known.Epoch && offered.Log != ids.DefaultLog && offered.ClusterEpoch > known.ClusterEpoch
 }
 
 // recordAbandonment notes whether the witnesses have told node that they follow another override.
@@ -164,6 +176,8 @@ type ResponseError struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
 	Outcome string `json:"outcome"`
+	// Deleted tells a deleted log from one that is merely unknown.
+	Deleted bool `json:"deleted"`
 }
 
 func (e *ResponseError) Error() string { return e.Message }

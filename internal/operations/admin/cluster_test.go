@@ -194,8 +194,10 @@ func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // fakeCommitter decides changes as a witness does, without Raft.
 type fakeCommitter struct {
+	Committer
 	mutex         sync.Mutex
 	configuration *topology.View
+	otherLogs     []*topology.View
 	// beforeCommit, if set, runs once, between a dry run and its commit.
 	beforeCommit func()
 }
@@ -219,6 +221,8 @@ func (f *fakeCommitter) Submit(_ context.Context, request witness.Request) (witn
 	}
 	return result, nil
 }
+
+func (f *fakeCommitter) ListLogs() []*topology.View { return f.otherLogs }
 
 func requireFinding(t *testing.T, findings []Finding, code string) Finding {
 	t.Helper()

@@ -28,12 +28,21 @@ func (c *Client) collectStatus(ctx context.Context, isSufficient func(*Status) b
 }
 
 func (c *Client) collectStatusWithin(ctx context.Context, replyTimeout time.Duration, isSufficient func(*Status) bool) (*Status, error) {
+	if err := c.resolveLog(ctx); err != nil {
+		return nil, err
+	}
 	status, err := c.runStatusRound(ctx, replyTimeout, isSufficient)
 	// The replies omitted the current configuration, whose epoch is lower.
 	if err == nil && c.isAbandoned(status.Configuration) || errors.As(err, new(*NoStatusError)) && c.hasRevokedSource() {
-		return c.runStatusRound(ctx, replyTimeout, isSufficient)
+		status, err = c.runStatusRound(ctx, replyTimeout, isSufficient)
 	}
-	return status, err
+	if err == nil {
+		err = c.checkLogExists(ctx, status)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return status, nil
 }
 
 func (c *Client) runStatusRound(ctx context.Context, replyTimeout time.Duration, isSufficient func(*Status) bool) (*Status, error) {
@@ -59,7 +68,7 @@ func (c *Client) runStatusRound(ctx context.Context, replyTimeout time.Duration,
 		isComplete := round.hasReplies(endpoints)
 		isTrusted := configuration != nil && !c.hasRevokedSource() && (surveyEnd == nil || round.countAnswers() >= 2)
 		if isTrusted && (isComplete || isSufficient != nil) {
-			status := buildStatus(configuration, round.replies, time.Now())
+			status := buildStatus(configuration, round.replies, time.Now()).addLogFlags(c.logName)
 			if isComplete && status.WitnessMajority || isSufficient != nil && isSufficient(status) {
 				return status, nil
 			}
@@ -117,7 +126,7 @@ func (r *statusRound) hasReplies(endpoints []wire.Endpoint) bool {
 
 func (r *statusRound) finish(configuration *topology.View) (*Status, error) {
 	if configuration != nil && !r.client.hasRevokedSource() {
-		return buildStatus(configuration, r.replies, time.Now()), nil
+		return buildStatus(configuration, r.replies, time.Now()).addLogFlags(r.client.logName), nil
 	}
 	namesByProblem := map[string][]string{}
 	for endpoint, reply := range r.replies {
@@ -139,8 +148,11 @@ func (c *Client) fetchProcessStatus(ctx context.Context, timeout time.Duration, 
 	path := PathProcess
 	if known := c.LearnConfiguration(nil); known != nil && !c.isAbandoned(known) && !c.hasRevokedSource() {
 		path = fmt.Sprintf("%s?known_epoch=%d", path, known.Epoch)
+		if !c.isDefaultLog() {
+			path += fmt.Sprintf("&known_cluster_epoch=%d", known.ClusterEpoch)
+		}
 	}
-	process := &ProcessStatus{}
+	process, path := &ProcessStatus{}, c.getLogPath(path)
 	if err := c.callEndpoint(context.WithValue(ctx, statusRequestKey{}, true), timeout, endpoint.Address, path, nil, process); err != nil {
 		return nil, err
 	}
@@ -162,6 +174,15 @@ func listEndpoints(configuration *topology.View) []wire.Endpoint {
 		return nil
 	}
 	return append(ListWitnessEndpoints(configuration), ListNodeEndpoints(configuration)...)
+}
+
+// listClusterEndpoints is listEndpoints with the nodes that have no replica of the log.
+func listClusterEndpoints(configuration *topology.View) []wire.Endpoint {
+	endpoints := ListWitnessEndpoints(configuration)
+	for _, node := range configuration.Nodes {
+		endpoints = append(endpoints, wire.Endpoint{Name: node.Name, Address: node.Address})
+	}
+	return endpoints
 }
 
 // ListWitnessEndpoints returns where the witnesses of configuration are.
@@ -197,7 +218,7 @@ func (c *Client) GetConfiguration(ctx context.Context) (*topology.View, error) {
 func (c *Client) collectWitnessStatus(ctx context.Context) (*Status, error) {
 	startedAt := time.Now()
 	status, err := c.collectStatus(ctx, hasWitnessLeader)
-	if err != nil && ctx.Err() == nil && time.Since(startedAt) >= c.ReplyTimeout {
+	if err != nil && !IsUnknownLog(err) && ctx.Err() == nil && time.Since(startedAt) >= c.ReplyTimeout {
 		return c.collectStatusWithin(ctx, slowReplyTimeout, hasWitnessLeader)
 	}
 	return status, err
@@ -224,7 +245,7 @@ func (c *Client) GetHistory(ctx context.Context) ([]topology.HistoryEntry, error
 	err = errors.New("no witness is reachable, and only witnesses keep the history")
 	for _, witness := range listReachableWitnesses(status) {
 		var history History
-		if err = c.callEndpoint(ctx, requestTimeout, witness.Address, PathHistory, nil, &history); err == nil {
+		if err = c.callEndpoint(ctx, requestTimeout, witness.Address, c.getLogPath(PathHistory), nil, &history); err == nil {
 			return history.Entries, nil
 		}
 		err = fmt.Errorf("read the history from %s: %w", witness.Name, err)

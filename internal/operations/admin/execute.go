@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/witness"
@@ -22,6 +23,9 @@ const slowReplyTimeout = 3 * time.Second
 // Committer commits changes. A witness.Server is one.
 type Committer interface {
 	Submit(context.Context, witness.Request) (witness.Result, error)
+	SubmitAll(context.Context, []witness.Request) []witness.Outcome
+	ListLogs() []*topology.View
+	NewPlanner() *placement.Planner
 }
 
 // ExecuteChange is the server's side of Submit and PlanChange: it plans request,
@@ -42,11 +46,17 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 		if err != nil {
 			return nil, err
 		}
+		if result.Previous == nil {
+			return newRepeatedDeletion(request), nil
+		}
 		if member := result.Previous.FindMemberByName(change.Name); change.Kind == topology.KindRemoveStandby && member != nil && member.Retiring && !change.AllowHistoryLoss {
 			result.AlreadyDone, result.Current = true, result.Previous // Only the plan's permission was new.
 		}
 		var status *Status
 		if !result.AlreadyDone {
+			if err := checkOtherLogs(committer, change, result.Current); err != nil {
+				return nil, err
+			}
 			if status, err = c.guardChange(ctx, change, result); err != nil {
 				return nil, err
 			}
@@ -59,12 +69,20 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 				continue // The next dry run refuses it if the caller set IfEpoch.
 			} else if err != nil {
 				return nil, err
+			} else if result.Previous == nil {
+				return newRepeatedDeletion(request), nil
 			}
 		}
 		outcome := buildOutcome(status, change, result)
 		outcome.DryRun = request.DryRun
-		return outcome, nil
+		planner{Outcome: outcome, status: status, change: change, previous: result.Previous, next: result.Current}.describeOtherLogs(committer)
+		return outcome.addLogFlags(c.logName), nil
 	}
+}
+
+// newRepeatedDeletion returns the only Outcome that has no configuration.
+func newRepeatedDeletion(request ChangeRequest) *Outcome {
+	return &Outcome{DryRun: request.DryRun, AlreadyDone: true}
 }
 
 func (c *Client) guardChange(ctx context.Context, change topology.Change, planned witness.Result) (*Status, error) {

@@ -31,18 +31,26 @@ type TrustDisksResult struct {
 // PlanWitnessOverride describes what OverrideWitnesses would do, or returns nil
 // if no restarted witness waits for another. This override spends no epoch.
 func PlanWitnessOverride(status *Status, allowsDataLoss bool) (outcome *Outcome, err error) {
-	if AreWitnessDisksEmpty(status) {
+	switch {
+	case status.LogID != ids.DefaultLog && slices.ContainsFunc(status.Witnesses, needsTrustDisks) && !status.WitnessMajority:
+		return nil, errors.New("the witnesses need an override themselves, which concerns all logs; " +
+			"run 'epochlog failover --log default --trust-disks' first, and then 'epochlog status'")
+	case status.LogID != ids.DefaultLog:
+	case AreWitnessDisksEmpty(status):
 		outcome, err = planRestore(status, allowsDataLoss)
-	} else {
+	default:
 		outcome = planWaiver(status)
 	}
 	if outcome != nil {
 		plan := planner{Outcome: outcome, status: status}
 		plan.warnOfProtocolMismatch()
 		plan.describeLaterAppointment(allowsDataLoss)
+		outcome.addLogFlags(status.hintLogName)
 	}
 	return outcome, err
 }
+
+func needsTrustDisks(witness WitnessStatus) bool { return witness.NeedsTrustDisks }
 
 // describeLaterAppointment describes the override's second step, which witnesses without a majority cannot plan.
 func (p planner) describeLaterAppointment(allowsDataLoss bool) {

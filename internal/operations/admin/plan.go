@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
@@ -27,6 +28,8 @@ type Outcome struct {
 	FreeBytes *int64 `json:"free_bytes,omitempty"`
 	// Site lists the data nodes that the changed site has afterwards.
 	Site *SitePlan `json:"site,omitempty"`
+	// Moves lists what a rebalance would move now.
+	Moves []placement.Move `json:"moves,omitempty"`
 	// Notes says what else follows from the change.
 	Notes []string `json:"notes,omitempty"`
 	// Risks says what the change destroys or weakens. The command line asks for
@@ -87,6 +90,10 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 		plan.describeRemoval()
 	case topology.KindAddWitness, topology.KindRemoveWitness:
 		plan.describeWitnesses()
+	case topology.KindDeleteLog:
+		plan.describeDeletion()
+	case topology.KindSetPlacement:
+		plan.describePlacement()
 	case topology.KindSetPolicy:
 		plan.describePolicy()
 	case topology.KindSetMember:
@@ -239,6 +246,9 @@ func (p planner) describePolicy() {
 	}
 	if next.SyncStandbys > previous.SyncStandbys {
 		p.addNote("writes wait until %d standbys have caught up", next.SyncStandbys)
+		if weakness := placement.FindWeakness(p.next); weakness != "" && p.next.Log != ids.DefaultLog {
+			p.addNote("%s", weakness)
+		}
 	}
 	if next.MaxHoldBytes > 0 && (previous.MaxHoldBytes == 0 || next.MaxHoldBytes < previous.MaxHoldBytes) {
 		p.addRisk("a standby that falls more than %s behind needs a resync", units.FormatBytes(next.MaxHoldBytes))

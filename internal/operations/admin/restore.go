@@ -37,7 +37,7 @@ func (c *Client) FetchConfiguration(ctx context.Context, source RestoreSource) (
 // AreWitnessDisksEmpty reports whether some witnesses answer, and none has a configuration.
 func AreWitnessDisksEmpty(status *Status) bool {
 	reachable := listReachableWitnesses(status)
-	return len(reachable) > 0 && *reachable[0].Epoch == 0
+	return status.LogID == ids.DefaultLog && len(reachable) > 0 && *reachable[0].Epoch == 0
 }
 
 // findRestoreSource returns a reachable member that has the newest epoch, or nil.

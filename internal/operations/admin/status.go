@@ -17,8 +17,8 @@ import (
 	"github.com/epochlog/epochlog/internal/witness"
 )
 
-// ProcessStatus is what one process says about itself. Exactly one of Node and
-// Witness is set.
+// ProcessStatus is what one process says about itself and one log. Node is set by a data node that has a replica of that log,
+// and Witness by every witness. One that lacks the log reports epoch 0.
 type ProcessStatus struct {
 	Name              string    `json:"name"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
@@ -45,9 +45,11 @@ type ProcessStatus struct {
 	server *pki.Identity
 }
 
-// Status summarizes the cluster. A nil number is unknown.
+// Status summarizes one log, and the witnesses. A nil number is unknown.
 type Status struct {
 	Cluster ids.ClusterID `json:"cluster"`
+	Log     string        `json:"log"`
+	LogID   ids.LogID     `json:"log_id"`
 	// Time is when the status was collected, on the collector's clock.
 	Time time.Time `json:"time"`
 	// Epoch is the newest that any process reported. Without WitnessMajority a
@@ -92,6 +94,8 @@ type Status struct {
 	// protocols names the versions that the reachable processes speak, if they differ.
 	protocols string
 	replies   replySet
+	// hintLogName is the value of --log in the commands that the status suggests, or empty.
+	hintLogName string
 }
 
 // MemberStatus combines a member's own report with the primary's view of it.

@@ -89,15 +89,42 @@ func (c *Client) submitRequest(ctx context.Context, request ChangeRequest) (*Out
 }
 
 func (c *Client) retryRequest(ctx context.Context, request ChangeRequest) (*Outcome, error) {
+	outcome := &Outcome{}
+	post := witnessPost{result: outcome, isDryRun: request.DryRun, historyCommand: "epochlog history"}
+	post.path, post.body = request.selectEndpoint()
+	if request.Kind == topology.KindRemoveWitness {
+		post.removedWitness = request.Name
+	}
+	err := c.retryPost(ctx, post)
+	if request.Kind == topology.KindDeleteLog && WasLogDeleted(err) {
+		return newRepeatedDeletion(request), nil
+	} else if err != nil {
+		return nil, err
+	}
+	return outcome.addLogFlags(c.logName), nil
+}
+
+// witnessPost is a request that any voting witness can take, and that is safe to repeat.
+type witnessPost struct {
+	path         string
+	body, result any
+	isDryRun     bool
+	// removedWitness cannot answer once the request is committed.
+	removedWitness string
+	// historyCommand shows whether the request was committed.
+	historyCommand string
+}
+
+func (c *Client) retryPost(ctx context.Context, post witnessPost) error {
 	var deadline time.Time
 	mayBeCommitted := false
 	for attempt := 0; ; attempt++ {
-		outcome, result := c.attemptRequest(ctx, request, attempt)
+		result := c.attemptPost(ctx, post, attempt)
 		if result.err == nil {
-			return outcome, nil
+			return nil
 		}
 		// The refusal of a retry does not settle an earlier unanswered attempt.
-		mayBeCommitted = mayBeCommitted || result.isUnknown && !request.DryRun
+		mayBeCommitted = mayBeCommitted || result.isUnknown && !post.isDryRun
 		if attempt == 0 {
 			deadline = time.Now().Add(submitRetryPeriod)
 		}
@@ -105,9 +132,9 @@ func (c *Client) retryRequest(ctx context.Context, request ChangeRequest) (*Outc
 			continue
 		}
 		if mayBeCommitted {
-			return nil, fmt.Errorf("%w: %w; 'epochlog history' shows whether the change was committed, and repeating it is safe", ErrUnknown, result.err)
+			return fmt.Errorf("%w: %w; '%s' shows whether the change was committed, and repeating it is safe", ErrUnknown, result.err, post.historyCommand)
 		}
-		return nil, fmt.Errorf("%w: %w", ErrRefused, result.err)
+		return fmt.Errorf("%w: %w", ErrRefused, result.err)
 	}
 }
 
@@ -119,32 +146,29 @@ type attemptResult struct {
 	isFinal bool
 }
 
-// attemptRequest sends request to a witness that has just answered, since a
+// attemptPost sends post to a witness that has just answered, since a
 // request sent to a frozen one would have an unknown outcome.
-func (c *Client) attemptRequest(ctx context.Context, request ChangeRequest, attempt int) (*Outcome, attemptResult) {
+func (c *Client) attemptPost(ctx context.Context, post witnessPost, attempt int) attemptResult {
 	status, err := c.collectWitnessStatus(ctx)
 	if err != nil {
-		return nil, attemptResult{err: err, isFinal: true}
+		return attemptResult{err: err, isFinal: true}
 	}
-	// A witness cannot answer once its own removal is committed.
 	candidates := slices.DeleteFunc(listReachableWitnesses(status), func(witness WitnessStatus) bool {
-		return !witness.Voting || request.Kind == topology.KindRemoveWitness && witness.Name == request.Name && len(status.Witnesses) > 1
+		return !witness.Voting || witness.Name == post.removedWitness && len(status.Witnesses) > 1
 	})
 	if len(candidates) == 0 {
-		return nil, attemptResult{err: errors.New(describeMissingMajority(status))}
+		return attemptResult{err: errors.New(describeMissingMajority(status))}
 	}
 	witness := candidates[attempt%len(candidates)]
 
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
-	outcome := &Outcome{}
-	path, body := request.selectEndpoint()
-	err = c.callEndpoint(ctx, requestTimeout, witness.Address, path, body, outcome)
+	err = c.callEndpoint(ctx, requestTimeout, witness.Address, c.getLogPath(post.path), post.body, post.result)
 	if failure, found := errors.AsType[*ResponseError](err); found && failure.Outcome == "refused" {
-		return nil, attemptResult{err: err, isFinal: !hasErrorCode(err, wire.CodeUnavailable)}
+		return attemptResult{err: err, isFinal: !hasErrorCode(err, wire.CodeUnavailable)}
 	}
 	if err != nil {
-		return nil, attemptResult{err: fmt.Errorf("witness %s: %w", witness.Name, err), isUnknown: isConnected.Load()}
+		return attemptResult{err: fmt.Errorf("witness %s: %w", witness.Name, err), isUnknown: isConnected.Load()}
 	}
-	return outcome, attemptResult{}
+	return attemptResult{}
 }

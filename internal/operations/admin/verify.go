@@ -211,7 +211,7 @@ func runOnReplicas(replicas []*replica, step func(*replica) error) {
 
 func (c *Client) fetchSegments(ctx context.Context, target *replica) error {
 	var list SegmentList
-	if err := c.callProcess(ctx, requestTimeout, target.endpoint, PathSegments, nil, &list); err != nil {
+	if err := c.callProcess(ctx, requestTimeout, target.endpoint, c.getLogPath(PathSegments), nil, &list); err != nil {
 		return err
 	}
 	if len(list.Starts) > 0 {
@@ -273,7 +273,7 @@ func (c *Client) requestDigests(ctx context.Context, endpoint wire.Endpoint, bou
 	for index, point := range boundaries {
 		positions[index] = strconv.FormatUint(uint64(point.Position), 10)
 	}
-	path := fmt.Sprintf("%s?positions=%s&busy_rate=%d", PathDigests, strings.Join(positions, ","), busyRate)
+	path := c.getLogPath(fmt.Sprintf("%s?positions=%s&busy_rate=%d", PathDigests, strings.Join(positions, ","), busyRate))
 	pacedSeconds := int64(boundaries[len(boundaries)-1].Position-boundaries[0].Position) / busyRate
 	var list DigestList
 	if err := c.callProcess(ctx, digestTimeout+2*time.Duration(pacedSeconds)*time.Second, endpoint, path, nil, &list); err != nil {

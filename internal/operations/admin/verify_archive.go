@@ -44,7 +44,7 @@ func (c *Client) VerifyArchive(ctx context.Context, reportProgress func(next, fi
 		}
 		for result.Node, result.Error = member.Name, ""; result.Error == "" && !result.IsFinished; {
 			var step wire.ArchiveCheck
-			if err := c.callProcess(ctx, digestTimeout, wire.Endpoint{Name: member.Name, Address: member.Address}, fmt.Sprintf("%s?from=%d", PathArchiveCheck, result.End), nil, &step); err != nil {
+			if err := c.callProcess(ctx, digestTimeout, wire.Endpoint{Name: member.Name, Address: member.Address}, c.getLogPath(fmt.Sprintf("%s?from=%d", PathArchiveCheck, result.End)), nil, &step); err != nil {
 				result.Error = err.Error()
 			} else {
 				result.addStep(&step)

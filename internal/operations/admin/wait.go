@@ -35,6 +35,8 @@ func (c *Client) pollStatus(ctx context.Context, isDone func(*Status) bool, obse
 		case err == nil:
 			last, problem = status, status.Reason
 			observe(status)
+		case IsUnknownLog(err):
+			return last, err
 		case ctx.Err() == nil:
 			problem = err.Error()
 		}
@@ -62,6 +64,8 @@ type Progress struct {
 
 	// isCurrent is true once a joining member follows the end of the log.
 	isCurrent bool
+	// skipsHistory is true if that is enough for the caller.
+	skipsHistory bool
 }
 
 // WaitForChange waits until a change that Submit returned outcome for has taken
@@ -69,35 +73,53 @@ type Progress struct {
 // poll. When ctx ends it returns the last progress with an error; the change
 // continues.
 func (c *Client) WaitForChange(ctx context.Context, change topology.Change, outcome *Outcome, report func(Progress)) (Progress, error) {
-	return c.waitForProgress(ctx, outcome, report, func(status *Status) Progress { return assessProgress(status, change, outcome.Configuration) })
+	if change.Kind == topology.KindDeleteLog {
+		return c.waitForDeletion(ctx, report)
+	}
+	return c.waitForProgress(ctx, change, outcome, report, func(progress Progress) Progress { return progress })
 }
 
 // WaitUntilCurrent is WaitForChange, except that a member need only follow the end of the log to have joined.
 func (c *Client) WaitUntilCurrent(ctx context.Context, change topology.Change, outcome *Outcome, report func(Progress)) (Progress, error) {
-	return c.waitForProgress(ctx, outcome, report, func(status *Status) Progress {
-		progress := assessProgress(status, change, outcome.Configuration)
+	return c.waitForProgress(ctx, change, outcome, report, func(progress Progress) Progress {
 		if progress.isCurrent {
-			return newDone("%s is current and serves reads; it goes on copying its history", progress.Copying.Name)
+			progress = newDone("%s is current and serves reads; it goes on copying its history", progress.Copying.Name)
 		}
+		progress.skipsHistory = true
 		return progress
 	})
 }
 
-func (c *Client) waitForProgress(ctx context.Context, outcome *Outcome, report func(Progress), assess func(*Status) Progress) (Progress, error) {
+func (c *Client) waitForProgress(ctx context.Context, change topology.Change, outcome *Outcome,
+	report func(Progress), adjust func(Progress) Progress,
+) (Progress, error) {
 	c.LearnConfiguration(outcome.Configuration)
+	assess := func(status *Status) Progress {
+		progress := adjust(assessProgress(status, change, outcome.Configuration))
+		addLogFlags(c.logName, &progress.Message)
+		return progress
+	}
 	progress := Progress{Message: "waiting for the status of the cluster"}
 	status, err := c.pollStatus(ctx, func(status *Status) bool {
 		current := assess(status)
 		return current.Done || current.Abandoned
 	}, func(status *Status) {
-		if progress = assess(status); report != nil {
+		if next := c.explainWait(ctx, change, status, assess(status)); ctx.Err() == nil {
+			progress = next
+		}
+		if report != nil {
 			report(progress)
 		}
 	})
-	if err != nil {
+	switch {
+	case IsUnknownLog(err):
+		return newAbandoned("%v", err), nil
+	case err != nil:
 		return progress, err
+	case assess(status).Abandoned:
+		return assess(status), nil
 	}
-	return assess(status), nil
+	return c.waitForLogs(ctx, change, outcome.Configuration, assess(status), report)
 }
 
 func newDone(format string, values ...any) Progress {
@@ -124,7 +146,12 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 		return assessRemoval(status, change.Name, committed)
 	case topology.KindAddWitness:
 		return assessNewWitness(status, change.Witness.Name)
-	case topology.KindRemoveWitness, topology.KindPauseFailover:
+	case topology.KindRebalance:
+		if status.Configuration.IsRebalancing && committed.IsRebalancing {
+			return newPending("the witnesses to finish the rebalance")
+		}
+		return newDone("the rebalance has ended")
+	case topology.KindRemoveWitness, topology.KindPauseFailover, topology.KindSetPlacement:
 		return newDone("epoch %d is in effect", committed.Epoch)
 	case topology.KindRequestSwitchover:
 		return assessSwitchover(status, committed)
@@ -221,6 +248,8 @@ func assessJoin(status *Status, name string) Progress {
 func assessRemoval(status *Status, name string, committed *topology.View) Progress {
 	if member := status.FindMember(name); member != nil && member.Retiring {
 		switch {
+		case status.Configuration.FindMember(member.ID).IsDraining && !status.Configuration.IsInCommitSet(member.ID):
+			return newPending("the other logs to leave %s", name)
 		case !status.Configuration.IsInCommitSet(member.ID), status.isHistoryBeingCopied():
 			return newPending("the other members to copy and verify the log of %s", name)
 		case !status.Writable:

@@ -3,8 +3,10 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -44,32 +46,109 @@ type SegmentReport struct {
 	RecordCount int       `json:"record_count"`
 }
 
-// Inspect verifies every batch of a stopped node's data directory, or of a
-// quarantine directory, and changes nothing. It calls visit for each valid
-// batch in order, and stops at its first error. Damage is no error.
+// Inspection reads a stopped node's data directory, the directory of one of its logs, or a quarantine. It changes nothing.
+type Inspection struct {
+	// Logs has the log that the directory is for, and then the others of a data directory.
+	Logs []ids.LogID
+
+	fs vfs.FS
+	// root is the directory that was given, and directory the one with the journal, or the quarantine.
+	root, directory string
+	isQuarantine    bool
+	lock            io.Closer
+	readJournal     func() (journalImage, error)
+}
+
+// Inspect is InspectLog for the log that directory is for.
 func Inspect(fileSystem vfs.FS, directory string, visit func(record.Batch) error) (*Report, error) {
+	inspection, err := OpenInspection(fileSystem, directory)
+	if err != nil {
+		return nil, err
+	}
+	defer inspection.Close()
+	return inspection.InspectLog(inspection.Logs[0], visit)
+}
+
+// OpenInspection fails with vfs.ErrLocked while a node runs in directory. The caller closes the result.
+func OpenInspection(fileSystem vfs.FS, directory string) (*Inspection, error) {
 	names, err := fileSystem.List(directory)
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(names, lockName) {
-		// Any other failure, such as a read-only mount, does not prevent reading.
-		lock, err := fileSystem.Lock(filepath.Join(directory, lockName))
-		if errors.Is(err, vfs.ErrLocked) {
-			return nil, fmt.Errorf("%s belongs to a running process: %w", directory, vfs.ErrLocked)
+	n := &Inspection{Logs: []ids.LogID{ids.DefaultLog}, fs: fileSystem, root: directory, directory: directory}
+	n.readJournal = sync.OnceValues(func() (journalImage, error) { return readJournal(fileSystem, n.directory) })
+	parent := filepath.Dir(filepath.Clean(directory))
+	switch id, isLog := parseLogName(filepath.Base(directory), logDirectoryFormat); {
+	case slices.Contains(names, logDirectoryName):
+		n.directory = filepath.Join(directory, logDirectoryName)
+		err = n.findOtherLogs()
+	case isLog && filepath.Base(parent) == logDirectoryName: // The end of its log is in the journal, beside it.
+		n.Logs, n.directory, n.root = []ids.LogID{id}, parent, filepath.Dir(parent)
+		names, err = fileSystem.List(n.root)
+	default:
+		n.isQuarantine = !slices.Contains(names, manifestName)
+	}
+	if err != nil || !slices.Contains(names, lockName) {
+		return n, err
+	}
+	// Any other failure, such as a read-only mount, does not prevent reading.
+	lock, err := fileSystem.Lock(filepath.Join(n.root, lockName))
+	if errors.Is(err, vfs.ErrLocked) {
+		return nil, fmt.Errorf("%s belongs to a running process: %w", directory, vfs.ErrLocked)
+	} else if err == nil {
+		n.lock = lock
+	}
+	return n, nil
+}
+
+// findOtherLogs leaves out those whose creation or deletion was interrupted, as recovery does.
+func (n *Inspection) findOtherLogs() error {
+	subdirectories, err := n.fs.List(n.directory)
+	if err != nil {
+		return err
+	}
+	for _, subdirectory := range subdirectories {
+		id, isLog := parseLogName(subdirectory, logDirectoryFormat)
+		if !isLog {
+			continue
 		}
-		if err == nil {
-			defer lock.Close()
+		names, err := n.fs.List(n.GetLogDirectory(id))
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(names, deletionMarkerName) && hasLogFiles(names) {
+			n.Logs = append(n.Logs, id)
 		}
 	}
-	i := &inspector{fs: fileSystem, directory: directory, visit: visit, report: Report{
-		Segments: []SegmentReport{}, Damage: []Range{}, Quarantines: []string{},
+	return nil
+}
+
+// Close releases the lock.
+func (n *Inspection) Close() {
+	if n.lock != nil {
+		_ = n.lock.Close() // Nothing was written.
+	}
+}
+
+// IsQuarantine reports whether the directory is one that Quarantine returned, which does not name its log.
+func (n *Inspection) IsQuarantine() bool { return n.isQuarantine }
+
+// GetDataDirectory returns the directory that may have the metadata.
+func (n *Inspection) GetDataDirectory() string { return n.root }
+
+// GetLogDirectory returns the directory with the segments of one of n.Logs.
+func (n *Inspection) GetLogDirectory(id ids.LogID) string {
+	return filepath.Join(n.directory, formatSubdirectory(id))
+}
+
+// InspectLog verifies every batch of one of n.Logs. It calls visit for each valid batch in order, and stops at its
+// first error. Damage is no error.
+func (n *Inspection) InspectLog(id ids.LogID, visit func(record.Batch) error) (*Report, error) {
+	i := &inspector{fs: n.fs, id: id, directory: n.GetLogDirectory(id), readJournal: n.readJournal, visit: visit, report: Report{
+		IsQuarantine: n.isQuarantine, Segments: []SegmentReport{}, Damage: []Range{}, Quarantines: []string{},
 	}}
-	if slices.Contains(names, logDirectoryName) {
-		i.directory = filepath.Join(directory, logDirectoryName)
-	}
-	if i.report.IsQuarantine = i.directory == directory && !slices.Contains(names, manifestName); !i.report.IsQuarantine {
-		if err := i.readMetadata(filepath.Join(directory, quarantineDirectoryName)); err != nil {
+	if !n.isQuarantine {
+		if err := i.readMetadata(filepath.Join(n.root, quarantineDirectoryName, formatSubdirectory(id))); err != nil {
 			return nil, err
 		}
 	}
@@ -80,11 +159,13 @@ func Inspect(fileSystem vfs.FS, directory string, visit func(record.Batch) error
 }
 
 type inspector struct {
-	fs        vfs.FS
-	directory string
-	visit     func(record.Batch) error
-	manifest  manifest
-	pending   patch
+	fs          vfs.FS
+	id          ids.LogID
+	readJournal func() (journalImage, error)
+	directory   string
+	visit       func(record.Batch) error
+	manifest    manifest
+	pending     patch
 	// mark is that of the doublewrite file, and then the result of selectDurableMark.
 	mark   flushMark
 	state  State
@@ -172,8 +253,8 @@ func (i *inspector) inspectRun(segments []segment, end ids.Position) error {
 
 // inspectJournal reports the log that the next start would add to the segments.
 func (i *inspector) inspectJournal() error {
-	image, err := readJournal(i.fs, i.directory)
-	content := selectContent(image.pages[ids.DefaultLog], i.manifest.fence)
+	image, err := i.readJournal()
+	content := selectContent(image.pages[i.id], i.manifest.fence)
 	for batch := range record.CheckedBatches(content.selectBatches(i.state)) {
 		i.state.replay(batch)
 		i.report.JournalBytes += int64(batch.Length)

@@ -1,0 +1,147 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/epochlog/epochlog/internal/hint"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+const (
+	logPathPattern = admin.PathLogs + "/{log}"
+	// logIDHeader has, in a response, the ID of the log that has served the request.
+	logIDHeader = "Epochlog-Log-Id"
+)
+
+// logSelector is the log that a request names.
+type logSelector struct {
+	name string
+	// id is set if the request pins the log's ID.
+	id *ids.LogID
+}
+
+func (s logSelector) isDefault() bool { return s.name == topology.DefaultLogName }
+
+// matches reports whether the request may reach the log of its name that has this ID.
+func (s logSelector) matches(id ids.LogID) bool { return s.id == nil || *s.id == id }
+
+// bindClient returns the client of the log.
+func (s logSelector) bindClient(cluster *admin.Client) *admin.Client {
+	switch {
+	case s.isDefault():
+		return cluster
+	case s.id == nil:
+		return cluster.ForLog(s.name)
+	default:
+		return cluster.ForLogID(s.name, *s.id)
+	}
+}
+
+// selectLog is the only function that reads the log of a request. A path outside admin.PathLogs means `default`.
+func selectLog(request *http.Request) (logSelector, error) {
+	selector := logSelector{name: request.PathValue("log")}
+	if selector.name == "" {
+		return logSelector{name: topology.DefaultLogName}, nil
+	}
+	if err := topology.ValidateLogName(selector.name); err != nil {
+		return selector, wire.NewError(wire.CodeMalformed, "%v", err)
+	}
+	parameters := parseQuery(request)
+	if parameters.has(admin.ParameterLogID) {
+		selector.id = new(ids.LogID(parameters.getUint(admin.ParameterLogID)))
+	}
+	if selector.id != nil && (*selector.id == ids.DefaultLog) != selector.isDefault() {
+		parameters.recordError("query parameter log_id is %d for the log %q, but ID 0 belongs to `default`, which has no other", *selector.id, selector.name)
+	}
+	return selector, parameters.err
+}
+
+// logHandler handles a request that concerns one log.
+type logHandler func(logSelector, http.ResponseWriter, *http.Request) error
+
+// logRoute is a route that concerns one log. Its path is the one that means `default`.
+type logRoute struct {
+	method, path string
+	role         pki.Role
+	handle       logHandler
+}
+
+// expandLogRoutes returns each route under its own path, and under that of a named log.
+func expandLogRoutes(logRoutes []logRoute) (routes []route) {
+	for _, entry := range logRoutes {
+		routes = append(routes,
+			route{entry.method, entry.path, entry.role, entry.handle.serve},
+			route{entry.method, getNamedLogPath(entry.path), entry.role, entry.handle.serve})
+	}
+	return routes
+}
+
+func getNamedLogPath(path string) string { return logPathPattern + strings.TrimPrefix(path, "/v1") }
+
+func (h logHandler) serve(writer http.ResponseWriter, request *http.Request) error {
+	selector, err := selectLog(request)
+	if err != nil {
+		return err
+	}
+	if err = h(selector, writer, request); err == nil || selector.isDefault() {
+		return err
+	}
+	if request.Method == http.MethodGet {
+		err = convertReadError(err)
+	}
+	failure := *convertError(err)
+	failure.Message = hint.AddLogFlag(failure.Message, selector.name)
+	return &failure
+}
+
+func setLogIDHeader(writer http.ResponseWriter, id ids.LogID) {
+	writer.Header().Set(logIDHeader, strconv.FormatUint(uint64(id), 10))
+}
+
+// convertLookupError is for an error of an admin.Client that reads the state of a log.
+func convertLookupError(err error) error {
+	switch response, _ := errors.AsType[*admin.ResponseError](err); {
+	case !admin.IsUnknownLog(err):
+		return newError(wire.CodeUnavailable, err.Error())
+	case response.Code == wire.CodeLogDeleted.String():
+		return newError(wire.CodeLogDeleted, err.Error())
+	default:
+		return newUnknownLogError(err, response.Deleted)
+	}
+}
+
+func newUnknownLogError(cause error, wasDeleted bool) *Error {
+	failure := newError(wire.CodeUnknownLog, cause.Error())
+	failure.Deleted = wasDeleted
+	return failure
+}
+
+// referToReplicas returns the refusal of a node that has no replica of the log. It has the form of a standby's refusal of an append.
+func referToReplicas(ctx context.Context, cluster *clusterAPI, selector logSelector) error {
+	configuration, err := cluster.bindClient(selector).LocateLog(ctx)
+	if err != nil {
+		return convertLookupError(err)
+	}
+	if configuration.FindMemberByName(cluster.name) != nil {
+		return wire.NewError(wire.CodeUnavailable, "the replica of the log %q on %s is not open", selector.name, cluster.name)
+	}
+	failure := newError(wire.CodeNotPrimary, "")
+	failure.Replicas = admin.ListNodeEndpoints(configuration)
+	names := make([]string, len(failure.Replicas))
+	for index, member := range configuration.Members {
+		names[index] = member.Name
+		if configuration.Term > 0 && member.ID == configuration.Primary().Member {
+			failure.Primary = &failure.Replicas[index]
+		}
+	}
+	failure.Message = cluster.name + " has no replica of the log " + strconv.Quote(selector.name) + ", which is on " + strings.Join(names, ", ")
+	return failure
+}
