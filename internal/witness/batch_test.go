@@ -77,6 +77,7 @@ func newClusterWithLogs(t *testing.T) (c *cluster, leader *host, defaultEpoch id
 		core := c.hosts[name].core
 		c.checkWitness(c.hosts[name], core.runEvent(c.now, core.replica.addLogs))
 	}
+	c.runFor(time.Second)
 	return c, c.hosts[c.findLeader()], c.newest.Epoch
 }
 

@@ -72,6 +72,7 @@ type cluster struct {
 	// expectsLostEpochs is true once a test has gone beyond the fault model.
 	expectsLostEpochs bool
 	messageCount      int
+	messageBytes      int
 }
 
 // newCluster bootstraps and starts three data nodes in site main, one in east,
@@ -226,6 +227,7 @@ func (c *cluster) sendControl(from *host, endpoint wire.Endpoint, control *wire.
 		latency += to.inboundDelay
 	}
 	encoded, sender := encodeJSON(control), from.core
+	c.messageBytes += len(encoded)
 	deliver := func() {
 		if to.running {
 			c.deliverControl(from, to, encoded)

@@ -2,7 +2,9 @@ package witness
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -48,4 +50,75 @@ func BenchmarkSnapshot(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestFrequentChangesEvictNoOperatorsChange(t *testing.T) {
+	t.Parallel()
+	s := newStateWithHistory(t, 1)
+	log := s.getDefaultLog()
+	kept := log.History[1]
+	reason := strings.Repeat("x", 1000)
+	for index := range 10_000 {
+		kind := []topology.Kind{topology.KindTrim, topology.KindSetCommitSet}[index%2]
+		change := topology.Change{Kind: kind, Request: ids.RequestID(fmt.Sprint("frequent-", index)), Reason: reason}
+		s.putLog(log.Configuration, topology.HistoryEntry{Epoch: ids.Epoch(index + 3), Change: change})
+	}
+	require.Equal(t, "the operator's change", log.findRequest(kept.Change.Request), &kept)
+	require.Equal(t, "the epoch of the last trim", log.findRequest("frequent-9998").Epoch, 10_001)
+	if log.findRequest("frequent-0") != nil || log.findRequest("frequent-1") != nil || log.EvictedEpoch == 0 {
+		t.Errorf("the history keeps %d entries, and has evicted up to epoch %d", len(log.History), log.EvictedEpoch)
+	}
+	s.index, s.defaultView.Epoch = 100, 10_002
+	lagging := s.summarizeApplied()
+	lagging.Index, lagging.Epoch = 50, 3
+	require.Equal(t, "divergence from a witness at an evicted epoch", s.divergesFrom(lagging), false)
+}
+
+// newFullState returns the most logs, each of which has had a creation, some failovers and their swaps.
+func newFullState(t testing.TB) *state {
+	t.Helper()
+	c, logs := newClusterWithCreatedLogs(t, 1)
+	for range 3 {
+		name := getPrimaryMember(c.getLeaderState().findConfiguration(logs[0])).Name
+		c.killHost(name)
+		c.waitUntilLogsAreHealthy(time.Second)
+		c.startHost(name)
+		c.runFor(time.Second)
+	}
+	s := c.getLeaderState()
+	s.fillCatalog(logs[0], topology.MaxLogCount)
+	return s
+}
+
+func TestSnapshotOfTheMostLogsFitsInAFrame(t *testing.T) {
+	t.Parallel()
+	s := newFullState(t)
+	totalBytes := 0
+	for _, log := range s.Logs {
+		totalBytes += log.ClassBytes[classOperator] + log.ClassBytes[classAutomatic] + log.ClassBytes[classTrim]
+	}
+	snapshot := s.encodeSnapshot()
+	t.Logf("%d bytes of history, %d of JSON, %d compressed", totalBytes, s.snapshotBytes, len(snapshot.GetData()))
+	if totalBytes > sharedHistoryBytes || 2*len(snapshot.GetData()) > wire.MaxFrameBytes {
+		t.Errorf("the histories have %d bytes, and the snapshot %d", totalBytes, len(snapshot.GetData()))
+	}
+	decoded, err := decodeState(snapshot)
+	require.NoError(t, err)
+	require.Equal(t, "names", decoded.names, s.names)
+}
+
+func BenchmarkSnapshotOfTheMostLogs(b *testing.B) {
+	s := newFullState(b)
+	snapshot := s.encodeSnapshot()
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			s.encodeSnapshot()
+		}
+	})
+	b.Run("decode", func(b *testing.B) {
+		for b.Loop() {
+			_, err := decodeState(snapshot)
+			require.NoError(b, err)
+		}
+	})
 }

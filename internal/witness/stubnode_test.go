@@ -18,11 +18,13 @@ type stubNode struct {
 	tickCount     int
 	// epochAtStart was committed before this process started.
 	epochAtStart ids.Epoch
+	stubReplicas
 }
 
 func (n *stubNode) restart(boot ids.BootID) {
 	n.report.Process, n.report.Confirmed, n.report.Healthy = topology.Process{Boot: boot, Disk: "disk"}, false, true
 	n.epochAtStart = n.cluster.newest.Epoch
+	n.restartReplicas()
 }
 
 func (n *stubNode) setLog(term ids.Term, end, saved ids.Offset) {
@@ -37,8 +39,9 @@ func (n *stubNode) tick() {
 		poll.Nonce = wire.Nonce{Boot: n.report.Process.Boot, Count: uint64(n.tickCount)}
 		n.sendToWitnesses(&wire.Control{Poll: poll})
 	} else if n.tickCount%20 == 0 {
-		n.sendToWitnesses(&wire.Control{Poll: poll})
+		n.sendToWitnesses(n.newInventoryPoll(0))
 	}
+	n.tickReplicas()
 	n.repairCommitSet()
 }
 
@@ -51,9 +54,7 @@ func (n *stubNode) sendToWitnesses(control *wire.Control) {
 func (n *stubNode) handleControl(from wire.Endpoint, control *wire.Control) {
 	switch {
 	case control.Probe != nil:
-		reports := []wire.LogReport{{Report: n.report, StoredEpoch: n.report.Epoch}}
-		reply := &wire.ProbeReply{Nonce: control.Probe.Nonce, Boot: n.report.Process.Boot, Reports: reports}
-		n.cluster.sendControl(n.host, from, &wire.Control{ProbeReply: reply})
+		n.cluster.sendControl(n.host, from, &wire.Control{ProbeReply: n.answerProbe(control.Probe)})
 	case control.Poll != nil && n.report.Epoch > control.Poll.Epochs[ids.DefaultLog]:
 		announce := wire.NewAnnounce(n.configuration)
 		announce.Nonce = control.Poll.Nonce
@@ -62,6 +63,7 @@ func (n *stubNode) handleControl(from wire.Endpoint, control *wire.Control) {
 		n.cluster.sendControl(n.host, from, &wire.Control{Announce: &wire.Announce{Nonce: control.Poll.Nonce}})
 	case control.Announce != nil:
 		n.handleAnnounce(control.Announce)
+		n.updateReplicas(from, control.Announce)
 	}
 }
 
