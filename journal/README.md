@@ -84,6 +84,8 @@ has the current figures.
 | [postgres-restore](postgres-restore.md) | How does a restore avoid an inherited target, and a standby outlast the log without an unsafe promotion? |
 | [postgres-commit-checks](postgres-commit-checks.md) | Which settings let a `COMMIT` bypass the log, and how do `status` and the fence find them? |
 | [postgres-fence-proof](postgres-fence-proof.md) | What proves that the commits of a server that does not answer wait for the log? |
+| [postgres-lineage](postgres-lineage.md) | What proves that a server continues the log? |
+| [postgres-retained-commit](postgres-retained-commit.md) | How does a restarted database keep that proof? |
 | [postgres-trim](postgres-trim.md) | How is a backup proved restorable before a trim? |
 | [postgres-serve](postgres-serve.md) | How is the log served to PostgreSQL standbys? |
 | **Operations** | |
@@ -215,6 +217,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence trusted a check across a time in which nothing was checked](bugs/bug-fence-trusts-check-across-a-gap.md)
 - [The fence trusted a shutdown checkpoint of a server that was known to run again](bugs/bug-fence-trusts-outdated-shutdown.md)
 - [The fence passed for an asynchronous primary that answered the receiver](bugs/bug-fenced-primary-is-half-checked.md)
+- [The first append to a wholly trimmed log missed an override](bugs/bug-first-append-to-trimmed-log.md)
 - [The first appointment of a restored cluster recorded disks without the inherited log](bugs/bug-first-appointment-records-disk-without-inherited-log.md)
 - [The first attach refused the server whose WAL it had stored](bugs/bug-first-attach-refuses-own-server.md)
 - [A following read by time returned earlier records](bugs/bug-follower-by-time-starts-early.md)

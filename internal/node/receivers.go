@@ -68,7 +68,13 @@ func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
 // answerReceiver returns the reply to a message of wire.ServiceReceiver.
 func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
 	if status.State == wire.ReceiverNodeQuery {
-		reply := &wire.ReceiverStatus{NodeTime: time.Now(), FirstStoredOffset: r.GetReadView().GetStoredFirst(), MaxRecordBytes: r.GetLocation().MaxRecordBytes}
+		view := r.GetReadView()
+		reply := &wire.ReceiverStatus{
+			NodeTime: time.Now(), FirstStoredOffset: view.GetStoredFirst(), MaxRecordBytes: r.GetLocation().MaxRecordBytes,
+		}
+		if reply.SavedOffset = view.Saved.Offset; reply.SavedOffset > 0 {
+			reply.LastTerm = r.disk.Log.GetState().Terms.FindTerm(reply.SavedOffset - 1)
+		}
 		role := r.role.Load()
 		reply.TermStartTime, reply.TermStartOffset = role.termStartTime, role.termStartOffset
 		reply.InheritedEndTime, reply.InheritedEndOffset = role.inheritedEnd.time, role.inheritedEnd.offset

@@ -1,5 +1,7 @@
 # A slot with the receiver's name admitted a diverged copy
 
+The slot [no longer counts](../postgres-retained-commit.md), which also fixes what remained here. That is the second design of the table.
+
 **Symptom.** A copy wrote other rows of equal lengths and recycled them. As a standby it got a slot named `epochlog`, as Patroni creates for a permanent slot. After its promotion it attached without a common commit.
 
 **Cause.** The slot counted as proof that a receiver had accepted the server, but anyone can create one.
@@ -19,4 +21,4 @@ These designs were considered on paper, and none was built:
 | Count the slot only at the last source's address | A copy at that address still attaches, and a database that has moved after a shutdown with `archive_mode` is refused. |
 | Refuse a slot at a checkpoint's redo position, where a new one starts | The database's own slot is there too if a checkpoint begins while the log is down. |
 
-**Tests.** `TestPostgresSlotOfAPromotedCopyProvesNothing`, and the marked `TestPostgresRefusesACopyWithAManuallyCreatedSlot`
+**Tests.** `TestPostgresSlotOfAPromotedCopyProvesNothing`, and `TestPostgresRefusesACopyWithAManuallyCreatedSlot`

@@ -170,7 +170,7 @@ func TestPostgresFenceRefusesAPatroniThatClearsTheSetting(t *testing.T) {
 	// No version changes the command line.
 	standby.execute("ALTER SYSTEM RESET synchronous_standby_names")
 	standby.stop(syscall.SIGINT)
-	standby = f.restartStandby("standby", "")
+	standby.process = f.restartStandby("standby", "", fmt.Sprint("port=", standby.getPort())).process
 	standby.awaitCondition("pg_is_in_recovery()")
 	expectFenceStatus("3.2.2", 0)
 }

@@ -71,7 +71,7 @@ func (r *oracleRun) insertRows() {
 // awaitSavedWAL waits until the log has all WAL that the server has flushed.
 func (s *server) awaitSavedWAL() {
 	s.t.Helper()
-	s.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE application_name = 'epochlog' AND flush_lsn = pg_current_wal_flush_lsn()")
+	s.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE application_name = 'epochlog' AND write_lsn = pg_current_wal_flush_lsn()")
 }
 
 func (r *oracleRun) startReceiving() {
@@ -124,7 +124,7 @@ func (f *fixture) offerServer(offered *server, arguments ...string) (receiver *p
 			receiver, cause = nil, receiver.readLog()
 			return nil
 		}
-		counts, err := query[int64](offered, "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'epochlog' AND flush_lsn = pg_current_wal_flush_lsn()")
+		counts, err := query[int64](offered, "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'epochlog' AND write_lsn = pg_current_wal_flush_lsn()")
 		if err == nil && counts[0] == 0 {
 			err = fmt.Errorf("the log has neither accepted nor refused %s: %s", offered.getAddress(), receiver.readLog())
 		}

@@ -366,19 +366,30 @@ func TestPostgresCatalogLockOfAWaitingCommitDelaysNoStream(t *testing.T) {
 
 func TestPostgresFenceRefusesATimelineThatNothingHasChecked(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, nil)
-	primary, receiver := f.startPrimary()
-	f.startStandby(primary, "second", "").stop(syscall.SIGINT)
-	f.writeFile("second/postgresql.conf", synchronousSetting+"\n")
-	second := f.startServer("second", keepWALSetting, "restore_command="+f.formatRestoreCommand(""), "wal_retrieve_retry_interval=100ms")
-	second.awaitCondition("pg_is_in_recovery()")
-	third := f.startStandby(second, "third", "")
-	primary.stop(syscall.SIGQUIT)
-	receiver.stop(syscall.SIGTERM)
-	f.cluster.MustRun("", "postgres", "fence", "--dsn", second.dsn)
-	second.execute("SELECT pg_promote()")
-	third.awaitCondition("count(*) = 1 FROM pg_stat_wal_receiver WHERE received_tli = 2 AND flushed_lsn = pg_last_wal_replay_lsn()")
-	f.expectStatus(3, "no receiver has checked the server of timeline 2", "", "postgres", "fence", "--dsn", third.dsn)
+	for _, isNamed := range []bool{true, false} {
+		t.Run(fmt.Sprint("isNamed=", isNamed), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			primary, receiver := f.startPrimary()
+			f.startStandby(primary, "second", "").stop(syscall.SIGINT)
+			f.writeFile("second/postgresql.conf", synchronousSetting+"\n")
+			second := f.startServer("second", keepWALSetting, "restore_command="+f.formatRestoreCommand(""), "wal_retrieve_retry_interval=100ms")
+			second.awaitCondition("pg_is_in_recovery()")
+			third := f.startStandby(second, "third", "")
+			primary.stop(syscall.SIGQUIT)
+			receiver.stop(syscall.SIGTERM)
+			arguments, expectedText := []string{"postgres", "fence"}, "no receiver has checked the server of timeline 2"
+			if isNamed {
+				arguments, expectedText = append(arguments, "--dsn", second.dsn), "no receiver has checked "+second.getAddress()
+			}
+			f.cluster.MustRun("", arguments...)
+			second.execute("SELECT pg_promote()")
+			third.awaitCondition("count(*) = 1 FROM pg_stat_wal_receiver WHERE received_tli = 2 AND flushed_lsn = pg_last_wal_replay_lsn()")
+			f.expectStatus(3, acceptUnverified, "", "postgres", "fence", "--dsn", third.dsn)
+			second.stop(syscall.SIGQUIT)
+			f.expectStatus(3, expectedText, "", "postgres", "fence", "--dsn", third.dsn)
+		})
+	}
 }
 
 func TestPostgresReplicaThatIsAheadOfTheLogHidesNoDefault(t *testing.T) {

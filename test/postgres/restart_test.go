@@ -1,14 +1,12 @@
 package postgres
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
@@ -129,7 +127,7 @@ func TestPostgresFenceTakesNoReplicaAtThePrimarysAddressForTheEndedPrimary(t *te
 
 func TestPostgresFenceChecksAPromotedServerBeforeTheLogHasItsTimeline(t *testing.T) {
 	t.Parallel()
-	for _, bypass := range []string{"none", "default", "restart", "default at another address"} {
+	for _, bypass := range []string{"none", "default", "restart", "default at another address", "restart at another address"} {
 		t.Run(bypass, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, nil)
@@ -146,37 +144,60 @@ func TestPostgresFenceChecksAPromotedServerBeforeTheLogHasItsTimeline(t *testing
 			third.awaitCondition("pg_last_wal_replay_lsn() >= '" + second.getValue("SELECT pg_current_wal_flush_lsn()::text") + "'")
 			third.stopStreaming()
 			switch bypass {
-			case "restart":
+			case "restart", "restart at another address":
 				second = second.commitBetweenRestarts("second", "INSERT INTO commits VALUES (1)")
 			case "default", "default at another address":
 				second.cancelCommit("ALTER ROLE postgres SET synchronous_commit = local")
 				second.execute("INSERT INTO commits VALUES (1)", "ALTER ROLE postgres RESET ALL")
 			}
 			arguments := []string{"postgres", "fence", "--dsn", third.dsn}
-			if bypass == "default at another address" {
-				var err error
-				if f.cluster.Run("", arguments...).Status == 0 {
-					err = errors.New("the fence passed although the log lacks a returned COMMIT")
-				}
-				knownbug.ExpectFailure(t, "A promoted server that no receiver has reached counts as lost", "the fence passed", err)
-				return
+			if !strings.HasSuffix(bypass, "at another address") {
+				link.target.Store(new(second.getAddress()))
 			}
-			link.target.Store(new(second.getAddress()))
 			if bypass == "none" {
 				f.cluster.MustRun("", arguments...)
+				f.cluster.MustRun("", "postgres", "fence")
 
-				// Without a replica, it is the server that takes over, as a restore is, and needs no pin.
-				second.stop(syscall.SIGINT)
+				// Its pin stays a proof after its loss.
+				second.stop(syscall.SIGQUIT)
+				f.cluster.MustRun("", arguments...)
+
+				// Without a replica, a server that no fence has named is the one that takes over, as a restore is, and needs no pin.
 				f.writeFile("second/postgresql.auto.conf", synchronousSetting+"\n")
-				second.restart("second", keepWALSetting)
+				link.target.Store(new(f.startServer("second", keepWALSetting).awaitWritable().getAddress()))
 				f.cluster.MustRun("", "postgres", "fence")
 				return
+			}
+			if bypass == "restart at another address" {
+				f.expectStatus(3, acceptUnverified, "", "postgres", "fence")
 			}
 			f.expectStatus(3, acceptUnverified, "", arguments...)
 			second.stop(syscall.SIGQUIT)
 			f.expectStatus(3, acceptUnverified, "", arguments...)
 		})
 	}
+}
+
+// The second replica has never followed the first, so its timeline shows no promotion.
+func TestPostgresFenceNeedsProofOfTheReplicaOfAnEarlierFence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	f.startStandby(primary, "second", "").stop(syscall.SIGINT)
+	f.writeFile("second/postgresql.conf", synchronousSetting+"\n")
+	second := f.startServer("second", keepWALSetting, "restore_command="+f.formatRestoreCommand(""), "wal_retrieve_retry_interval=100ms")
+	second.awaitCondition("pg_is_in_recovery()")
+	third := f.startStandby(primary, "third", "")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", second.dsn)
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", third.dsn) // The first replica is still the same standby.
+
+	second.execute("SELECT pg_promote()")
+	second.changeSetting("synchronous_commit", "local")
+	second.execute("INSERT INTO commits VALUES (1)")
+	second.stop(syscall.SIGQUIT)
+	f.expectStatus(3, "no receiver has checked "+second.getAddress(), "", "postgres", "fence", "--dsn", third.dsn)
 }
 
 func TestPostgresFenceSeesWhatAReceiverReadDuringAnOutageOfTheLog(t *testing.T) {

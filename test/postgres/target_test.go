@@ -216,6 +216,43 @@ func TestPostgresRestoreWALChecksTheTrapOfAServerThatIsNotItsAncestor(t *testing
 	}
 }
 
+// The files are removed after the server has read them, so restore-wal sees what it would in a container without them.
+func TestPostgresRestoreWALRefusesALineThatItCannotSee(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("standby", "--wal-method=stream")
+	f.writeFile("standby/standby.signal", "")
+	trapped := "restore_command = '" + strings.ReplaceAll(restore.RestoreCommandPrefix, "'", "''") + "false'\n"
+	runRestoreWAL := func(directory, path string) clustertest.Result {
+		return clustertest.RunBinary(t, directory, "", "--context", f.cluster.GetContextPath(), "postgres", "restore-wal", "00000002.history", path)
+	}
+	for _, test := range []struct {
+		configuration, automatic string
+		expectedStatus           int
+	}{
+		{"include '../outside.conf'\n", "", 200},
+		{trapped + "include_if_exists '../outside.conf'\n", "", 200},
+		{"include '../outside.conf'\n", trapped, 1},
+		{trapped + "include_if_exists 'absent.conf'\n", "", 1},
+	} {
+		f.writeFile("outside.conf", "restore_command = 'false'\n")
+		require.NoError(t, os.WriteFile(f.getPath("standby", "postgresql.conf"), []byte(test.configuration), 0o600))
+		require.NoError(t, os.WriteFile(f.getPath("standby", "postgresql.auto.conf"), []byte(test.automatic), 0o600))
+		standby := f.startServer("standby", keepWALSetting)
+		standby.awaitCondition("pg_is_in_recovery()")
+		require.NoError(t, os.Remove(f.getPath("outside.conf")))
+		result := runRestoreWAL(f.getPath("standby"), "output")
+		if result.Status != test.expectedStatus || strings.Contains(result.Stderr, "outside.conf may set it") != (result.Status == 200) {
+			t.Fatalf("with %+v restore-wal gave %v", test, result)
+		}
+		standby.stop(syscall.SIGINT)
+	}
+	if result := runRestoreWAL(f.directory, "standby/pg_wal/RECOVERYHISTORY"); result.Status != 200 {
+		t.Fatalf("outside the data directory restore-wal gave %v, expected status 200", result)
+	}
+}
+
 // The line stands for a wrapper that fails with the status that means the end of the WAL.
 func TestPostgresRecoveryDoesNotEndAtAFalseEndOfTheWAL(t *testing.T) {
 	t.Parallel()

@@ -119,7 +119,7 @@ func TestPostgresRefusesASecondServerWithTheSameTimeline(t *testing.T) {
 	replica := f.startServer("replica", synchronousSetting, keepWALSetting)
 	receiver = f.startReceiver(first)
 	first.execute("INSERT INTO commits VALUES (2)", "SELECT pg_switch_wal()")
-	first.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_lsn()")
+	first.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE write_lsn = pg_current_wal_lsn()")
 	f.awaitVerifiedState(first)
 	receiver.stop(syscall.SIGTERM)
 	second.execute("INSERT INTO commits VALUES (3)", "SELECT pg_switch_wal()", "INSERT INTO commits VALUES (4)")
@@ -173,7 +173,7 @@ func TestPostgresRefusesASecondServersChildWithoutTheLogsWAL(t *testing.T) {
 	}
 }
 
-func TestPostgresSlotProvesWALThatTheServerHasRecycled(t *testing.T) {
+func TestPostgresServerProvesItsLineageAfterRecyclingWAL(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	primary, receiver := f.startPrimary(quietSetting)
@@ -182,17 +182,18 @@ func TestPostgresSlotProvesWALThatTheServerHasRecycled(t *testing.T) {
 	resumeWriter := primary.suspendBackgroundWriter()
 	for index, hasSlot := range []bool{false, true} {
 		primary.execute(fmt.Sprintf("INSERT INTO commits VALUES (%d)", index), "SELECT pg_switch_wal()")
-		primary.awaitCondition("restart_lsn = pg_current_wal_lsn() FROM pg_replication_slots")
+		primary.awaitSavedWAL()
 		receiver.stop(syscall.SIGTERM)
 		primary.awaitCondition("NOT active FROM pg_replication_slots")
-		primary.recycleWAL()
-		primary.awaitCondition("min(name) = pg_walfile_name(pg_current_wal_lsn()) FROM pg_ls_waldir()")
-		if hasSlot { // Without the restart, its start time would be a proof too.
+		if hasSlot { // It retains the last commit. Without the restart, the start time would be a proof too.
+			primary.recycleWAL()
 			resumeWriter()
 			primary.stop(syscall.SIGINT)
 			primary = primary.restart("primary", quietSetting, synchronousSetting)
 		} else {
 			primary.execute("SELECT pg_drop_replication_slot('epochlog')")
+			primary.recycleWAL()
+			primary.awaitCondition("min(name) = pg_walfile_name(pg_current_wal_lsn()) FROM pg_ls_waldir()")
 		}
 		receiver = f.startReceiver(primary)
 	}
@@ -233,7 +234,7 @@ func TestPostgresCopyDoesNotDisplaceTheDatabase(t *testing.T) {
 			resume := primary.suspendBackgroundWriter()
 			primary.execute("INSERT INTO commits VALUES (1)")
 			primary.takeBackup("backup", "--wal-method=stream")
-			primary.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_lsn()")
+			primary.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE write_lsn = pg_current_wal_lsn()")
 			duplicate := startCopy(f).awaitWritable()
 			duplicate.execute("DELETE FROM commits")
 			if name == "restore" { // This receiver waits on the copy's host, as a spare.

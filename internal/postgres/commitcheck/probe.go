@@ -19,8 +19,8 @@ type Probe struct {
 	Err error
 	// IsSource is true if the server is a primary on the log's timeline.
 	IsSource bool
-	// isSuccessor is true if it is the old primary, but on a descendant of that timeline.
-	isSuccessor bool
+	// IsSuccessor is true if it is the old primary, but on a descendant of that timeline.
+	IsSuccessor bool
 
 	systemID   walformat.SystemID
 	timeline   walformat.Timeline
@@ -28,7 +28,7 @@ type Probe struct {
 	isUnpinned bool
 }
 
-// ProbeServer checks the server at the address in stored, which is the state of view. It finds nothing on a server of another database.
+// ProbeServer checks a server that may be the old primary. stored is the state of view. It finds nothing on a server of another database.
 //
 // A server on a later timeline is the old primary if a receiver has accepted it, or isPromotingReplica.
 // Otherwise it is the new one, such as a restore at the same address.
@@ -47,7 +47,7 @@ func ProbeServer(
 		return probe
 	}
 	probe.timeline, probe.IsSource = checked.Flushed.Timeline, checked.Flushed.Timeline == view.Last.Timeline
-	probe.isSuccessor = !probe.IsSource && checked.History.DescendsFrom(view.History) &&
+	probe.IsSuccessor = !probe.IsSource && checked.History.DescendsFrom(view.History) &&
 		(isPromotingReplica || probe.timeline == stored.Timeline)
 	probe.Err = probe.readPrimary(ctx, view, stored, checked, receiverName)
 	return probe
@@ -114,7 +114,7 @@ func (p *Probe) readSettings(
 // ScanUnsavedWAL follows ProbeServer. It adds an exception if the WAL that the log lacks has a change of the catalog that has taken
 // effect. The COMMIT of that change did not wait, and the catalog need not show its result any more.
 func (p *Probe) ScanUnsavedWAL(ctx context.Context, view *logview.View, checked *pgserver.Server) {
-	if !p.IsSource && !p.isSuccessor || p.Err != nil || logview.HasException(p.Exceptions, logview.UnverifiedException) {
+	if !p.IsSource && !p.IsSuccessor || p.Err != nil || logview.HasException(p.Exceptions, logview.UnverifiedException) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, pgserver.SettingsTimeout)
@@ -160,8 +160,8 @@ func (p *Probe) readPrimary(
 	p.isUnpinned = !postmaster.IsPinned()
 	// ServerException covers the WAL that the log lacks.
 	isAsync := logview.HasException(p.Exceptions, logview.ServerException) || slices.Contains(stored.ExceptionNames, logview.ServerException)
-	hasUnsavedWAL := p.isSuccessor || p.IsSource && postmaster.FlushedLSN > view.Last.GetEnd().LSN
-	isPinnedSincePromotion := p.isSuccessor && postmaster.IsPinned() && postmaster.HasRunSince(checked.History[len(view.History)].Begin)
+	hasUnsavedWAL := p.IsSuccessor || p.IsSource && postmaster.FlushedLSN > view.Last.GetEnd().LSN
+	isPinnedSincePromotion := p.IsSuccessor && postmaster.IsPinned() && postmaster.HasRunSince(checked.History[len(view.History)].Begin)
 	if hasUnsavedWAL && !isAsync && !postmaster.IsUnchangedSince(stored) && !isPinnedSincePromotion {
 		p.Exceptions = append(p.Exceptions, newUnverified("%s", describeUncheckedWAL(postmaster.FlushedLSN))...)
 	}
@@ -186,8 +186,12 @@ func (p *Probe) StoreResult(ctx context.Context, log logview.ReceiverLog, view *
 		if view.HasSourceShutDown(ctx, *state) {
 			state.RunningLSN = view.Last.GetEnd().LSN
 		}
-	case p.isSuccessor && len(p.Exceptions) > 0: // Its pin is no proof after its loss.
-		state.IsSuccessorPinned, state.IsPinned = false, state.IsPinned && state.Timeline != p.timeline
+	case p.IsSuccessor && len((&wire.ReceiverStatus{Exceptions: p.Exceptions, AcceptedNames: state.AcceptedNames}).ListUnaccepted()) > 0:
+		// Its pin is no proof after its loss. Its address may have changed, so it may be any of the successors.
+		state.Successors, state.IsPinned = slices.Clone(state.Successors), state.IsPinned && state.Timeline != p.timeline
+		for index := range state.Successors {
+			state.Successors[index].IsPinned = false
+		}
 	}
 	if state.EncodeJSON() == previous {
 		return nil

@@ -19,6 +19,8 @@ const (
 	OptionsName = "postmaster.opts"
 	// maxIncludeDepth is PostgreSQL's limit.
 	maxIncludeDepth = 10
+	// unreadName is the name of an entry that stands for a file which could not be read. No parameter has it.
+	unreadName = "(unread)"
 )
 
 var (
@@ -48,24 +50,45 @@ func (c Configuration) Find(name string) ConfigurationEntry {
 	return ConfigurationEntry{}
 }
 
+// FindUnreadOverride returns the last file or directory that may override the result of Find, or "" if there is none. That is one which
+// could not be read, unless it is absent from dataDirectory. Elsewhere it may exist for the server, but not in this process's container.
+func (c Configuration) FindUnreadOverride(name, dataDirectory string) string {
+	for _, entry := range slices.Backward(c) {
+		if entry.Name == name {
+			break
+		} else if entry.Name != unreadName {
+			continue
+		}
+		_, err := os.Lstat(entry.Value)
+		isInside := strings.HasPrefix(ResolvePath(entry.Value), ResolvePath(dataDirectory)+string(filepath.Separator))
+		if !isInside || !errors.Is(err, fs.ErrNotExist) {
+			return entry.Value
+		}
+	}
+	return ""
+}
+
+func newUnreadFile(path string) Configuration { return Configuration{{Name: unreadName, Value: path}} }
+
 // ReadServerConfiguration returns the settings of the server that runs in dataDirectory.
 func ReadServerConfiguration(dataDirectory string) (Configuration, error) {
-	options, err := os.ReadFile(filepath.Join(dataDirectory, OptionsName))
+	optionsPath := filepath.Join(dataDirectory, OptionsName)
+	options, err := os.ReadFile(optionsPath)
 	if err != nil {
-		return nil, err
+		return newUnreadFile(optionsPath), err
 	}
+	automatic, automaticErr := ReadOptionalConfigurationFile(filepath.Join(dataDirectory, AutoConfigurationName), 0)
 	commandLine, directory := parseServerOptions(string(options))
 	path := filepath.Join(dataDirectory, ConfigurationName)
 	// A relative path is relative to where the server was started, which is not recorded.
 	if named := commandLine.Find("config_file").Value; filepath.IsAbs(named) {
 		path = named
 	} else if named != "" {
-		return nil, fmt.Errorf("the server's config_file %q is a relative path", named)
+		return slices.Concat(automatic, commandLine), fmt.Errorf("the server's config_file %q is a relative path", named)
 	} else if filepath.IsAbs(directory) && !IsSameFile(directory, dataDirectory) {
 		path = filepath.Join(directory, ConfigurationName)
 	}
 	files, err := ReadConfigurationFile(path, 0)
-	automatic, automaticErr := ReadOptionalConfigurationFile(filepath.Join(dataDirectory, AutoConfigurationName), 0)
 	return slices.Concat(files, automatic, commandLine), errors.Join(err, automaticErr)
 }
 
@@ -94,7 +117,7 @@ func parseServerOptions(options string) (entries Configuration, directory string
 // ReadOptionalConfigurationFile treats a missing file as an empty one.
 func ReadOptionalConfigurationFile(path string, depth int) (Configuration, error) {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return newUnreadFile(path), nil
 	}
 	return ReadConfigurationFile(path, depth)
 }
@@ -105,6 +128,9 @@ func ReadConfigurationFile(path string, depth int) (entries Configuration, err e
 		return nil, fmt.Errorf("%s is included at a depth above %d", path, maxIncludeDepth)
 	}
 	content, err := os.ReadFile(path)
+	if err != nil {
+		return newUnreadFile(path), err
+	}
 	offset := int64(0)
 	for line := range strings.Lines(string(content)) {
 		if match := entryPattern.FindStringSubmatch(line); match != nil {
@@ -130,6 +156,9 @@ func (e ConfigurationEntry) expandInclude(depth int) (entries Configuration, err
 		return ReadOptionalConfigurationFile(path, depth)
 	case "include_dir":
 		files, err := os.ReadDir(path)
+		if err != nil {
+			return newUnreadFile(path), err
+		}
 		for _, file := range files {
 			if !file.IsDir() && strings.HasSuffix(file.Name(), ".conf") && !strings.HasPrefix(file.Name(), ".") {
 				included, includeErr := ReadConfigurationFile(filepath.Join(path, file.Name()), depth)

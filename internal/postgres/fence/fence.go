@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,20 +74,23 @@ func Fence(ctx context.Context, logClient *client.Client, options Options) (Stat
 	var candidate *replica
 	var oldPrimary assessment
 	a, err := OpenLastSection(ctx, logClient)
+	var connectErr error // The old primary is checked first, so that the log stores its exceptions.
+	if err == nil && options.DSN != "" {
+		if candidate, connectErr = connectReplica(ctx, options.DSN); connectErr == nil {
+			defer candidate.Conn.Conn().Close()
+			err = candidate.checkDatabase(ctx, a)
+		}
+	}
 	if err == nil {
-		oldPrimary, err = assessOldPrimary(ctx, logClient, options)
+		oldPrimary, err = assessOldPrimary(ctx, logClient, options, candidate)
 	}
 	checkedAt := time.Now()
 	if err == nil {
 		options.AcceptedNames = slices.Concat(options.AcceptedNames, oldPrimary.AcceptedNames)
-		err = oldPrimary.refuseUnaccepted(options.AcceptedNames)
+		err = cmp.Or(oldPrimary.refuseUnaccepted(options.AcceptedNames), connectErr)
 	}
-	if err == nil && options.DSN != "" {
-		if candidate, err = connectReplica(ctx, options.DSN); err == nil {
-			defer candidate.Conn.Conn().Close()
-			err = candidate.checkPromotable(ctx, a, options)
-		}
-		if err == nil {
+	if err == nil && candidate != nil {
+		if err = candidate.checkPromotable(ctx, a, options); err == nil {
 			oldPrimary.addUncheckedTimeline(candidate.Flushed.Timeline)
 			err = oldPrimary.refuseUnaccepted(options.AcceptedNames)
 		}
@@ -113,7 +117,7 @@ func Fence(ctx context.Context, logClient *client.Client, options Options) (Stat
 	}
 	state, err := confirmReplay()
 	if err == nil && time.Since(checkedAt) > maxCheckAge {
-		if err = recheckOldPrimary(ctx, logClient, options); err == nil {
+		if err = recheckOldPrimary(ctx, logClient, options, candidate); err == nil {
 			state, err = confirmReplay()
 		}
 	}
@@ -235,13 +239,18 @@ func (r *replica) readProgress(ctx context.Context) error {
 	return r.Describe(ctx)
 }
 
+// checkDatabase refuses a server of another database than the log's.
+func (r *replica) checkDatabase(ctx context.Context, a *logview.View) error {
+	if err := r.Describe(ctx); err != nil {
+		return err
+	}
+	return a.CheckSystemID(r.SystemID)
+}
+
 // checkPromotable refuses a replica that would, once promoted, return a COMMIT
 // that the log lacks, or be unable to continue the log.
 func (r *replica) checkPromotable(ctx context.Context, a *logview.View, options Options) error {
 	if err := r.readProgress(ctx); err != nil {
-		return err
-	}
-	if err := a.CheckSystemID(r.SystemID); err != nil {
 		return err
 	}
 	if err := r.checkExceptions(ctx, a, options); err != nil {
@@ -318,7 +327,8 @@ func (r *replica) hasReplayed(ctx context.Context, a *logview.View) (bool, error
 		return false, err
 	} else if !isBehind {
 		// It may have followed another server with the same timeline.
-		_, err := lineage.CompareWAL(ctx, a, &r.Server, walformat.Position{Timeline: a.Last.Timeline, LSN: min(reached, a.Last.GetEnd().LSN)})
+		shared := walformat.Position{Timeline: a.Last.Timeline, LSN: min(reached, a.Last.GetEnd().LSN)}
+		_, err := lineage.CompareWAL(ctx, a, &r.Server, shared, "")
 		return err == nil, err
 	}
 	if r.replayedLSN >= last.End {

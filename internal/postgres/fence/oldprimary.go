@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/client"
@@ -37,6 +38,8 @@ const (
 //   - A receiver or this process has just checked the server.
 //   - Its timeline has ended in the log, which has its shutdown checkpoint.
 //   - It was pinned at the last stored check, and the log has no later change of its catalog.
+//
+// Each of the stored Successors needs a proof too.
 type assessment struct {
 	*wire.ReceiverStatus
 	stored logview.SourceState
@@ -46,11 +49,20 @@ type assessment struct {
 	hasEnded bool
 }
 
-// assessOldPrimary asks the receivers, the log and if necessary the server.
-func assessOldPrimary(ctx context.Context, logClient *client.Client, options Options) (assessment, error) {
+// hostProbe is the result of probeHost.
+type hostProbe struct {
+	commitcheck.Probe
+	// standbyStartedAt is the start time of a standby of the log's database that has answered, or empty.
+	standbyStartedAt string
+}
+
+func (a *assessment) isStreaming() bool { return a.State == wire.ReceiverStreaming }
+
+// assessOldPrimary asks the receivers, the log and if necessary the servers. candidate may be nil.
+func assessOldPrimary(ctx context.Context, logClient *client.Client, options Options, candidate *replica) (assessment, error) {
 	reporter := logClient.NewReceiverReporter()
 	defer reporter.Close()
-	var probe commitcheck.Probe
+	var probes map[string]hostProbe
 	for startedAt := time.Now(); ; wait.Sleep(ctx, replayPollInterval) {
 		report, err := queryReceivers(ctx, reporter)
 		if err != nil {
@@ -61,20 +73,26 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 			return assessment{}, err
 		}
 		result := assessment{ReceiverStatus: report, stored: stored}
-		isDetached := report.State != wire.ReceiverStreaming || report.CheckID == 0
+		successorHosts, err := result.listSuccessorHosts(view, candidate)
+		if err != nil {
+			return assessment{}, err
+		}
+		hosts, isDetached := successorHosts, !result.isStreaming() || report.CheckID == 0
 		if isDetached {
-			if !pgserver.IsLoginRefused(probe.Err) { // Each refusal fills the server's log.
-				probe = probeSource(ctx, view, stored, options)
-			}
-			err := probe.StoreResult(ctx, logview.RemoteLog{Client: logClient}, view, &result.stored)
-			if errors.Is(err, client.ErrConflict) {
-				continue
-			} else if err != nil {
-				return assessment{}, fmt.Errorf("save the check of the old primary: %w", err)
-			}
+			hosts = append(slices.Clip(hosts), stored.Host)
+		}
+		probes = probeHosts(ctx, view, stored, options, hosts, probes)
+		if err := result.storeProbes(ctx, logClient, view, probes); errors.Is(err, client.ErrConflict) {
+			continue
+		} else if err != nil {
+			return assessment{}, fmt.Errorf("save the check of the old primary: %w", err)
+		}
+		probe := probes[stored.Host].Probe
+		if isDetached {
 			result.hasEnded = view.HasSourceShutDown(ctx, result.stored)
 			result.addDetachedFindings(probe)
 		}
+		result.addSuccessorFindings(successorHosts, probes, candidate)
 		result.addUncheckedChanges(isDetached && options.DSN != "")
 		isReportMissing := isDetached && len(report.ListedHosts) == 0 && !probe.IsSource && result.UnverifiedReason == ""
 		elapsed := time.Since(startedAt)
@@ -106,12 +124,32 @@ func readStoredState(ctx context.Context, logClient *client.Client) (*logview.Vi
 	return view, stored, err
 }
 
-// probeSource connects to the address that the last receiver used.
-func probeSource(ctx context.Context, view *logview.View, stored logview.SourceState, options Options) commitcheck.Probe {
-	address, _, _ := strings.Cut(stored.Host, " on ")
+// probeHosts checks hosts at once, so that all silent ones together cost one timeout.
+// It repeats no login that previous shows as refused, since each refusal fills the server's log.
+func probeHosts(
+	ctx context.Context, view *logview.View, stored logview.SourceState, options Options, hosts []string, previous map[string]hostProbe,
+) map[string]hostProbe {
+	results := make([]hostProbe, len(hosts))
+	var probing sync.WaitGroup
+	for index, host := range hosts {
+		if results[index] = previous[host]; !pgserver.IsLoginRefused(results[index].Err) {
+			probing.Go(func() { results[index] = probeHost(ctx, view, stored, options, host) })
+		}
+	}
+	probing.Wait()
+	probes := make(map[string]hostProbe)
+	for index, host := range hosts {
+		probes[host] = results[index]
+	}
+	return probes
+}
+
+// probeHost connects to hostID, which has the form of stored.Host.
+func probeHost(ctx context.Context, view *logview.View, stored logview.SourceState, options Options, hostID string) (probe hostProbe) {
+	address, _, _ := strings.Cut(hostID, " on ")
 	name, port, err := net.SplitHostPort(address)
 	if err != nil {
-		return commitcheck.Probe{} // A log of an earlier release stores no host.
+		return probe // A log of an earlier release stores no host.
 	}
 	connectionString := dsn.SetParameter(dsn.SetAddress(options.DSN, name, port), "target_session_attrs", "any")
 	if options.DSN == "" && stored.User != "" {
@@ -119,25 +157,42 @@ func probeSource(ctx context.Context, view *logview.View, stored logview.SourceS
 	}
 	hosts, err := dsn.Parse(connectionString)
 	if err != nil {
-		return commitcheck.Probe{Err: err}
+		probe.Err = err
+		return probe
 	}
 	host := pgserver.Host{Host: hosts[0]}
-	if pgserver.IdentifyHost(host) != stored.Host { // It is a loopback address of another machine.
-		return commitcheck.Probe{}
+	if pgserver.IdentifyHost(host) != hostID { // It is a loopback address of another machine.
+		return probe
 	}
 	host.ApplicationName, host.FallbackTimeout = fenceApplicationName, probeConnectTimeout
 	conn, err := host.ConnectPhysical(ctx)
-	if err != nil && pgserver.MayBePrimary(err) {
-		return commitcheck.Probe{Err: err}
-	} else if err != nil {
-		return commitcheck.Probe{}
+	if err != nil {
+		if pgserver.MayBePrimary(err) {
+			probe.Err = err
+		}
+		return probe
 	}
 	defer func() { _ = conn.Close(ctx) }()
 	receiverName := cmp.Or(stored.ApplicationName, options.ApplicationName)
 	checked := &pgserver.Server{Conn: conn, Host: host}
-	probe := commitcheck.ProbeServer(ctx, view, stored, checked, receiverName, options.DSN != "")
+	probe.Probe = commitcheck.ProbeServer(ctx, view, stored, checked, receiverName, options.DSN != "" || hostID != stored.Host)
 	probe.ScanUnsavedWAL(ctx, view, checked)
+	if len(stored.Successors) > 0 && checked.SystemID == view.SystemID && conn.ParameterStatus("in_hot_standby") == "on" {
+		probe.standbyStartedAt, _ = checked.QueryValue(ctx, pgserver.StartTimeQuery) // Without it, only a pin is proof.
+	}
 	return probe
+}
+
+// storeProbes saves what the probes have found on the old primary and on promoted servers.
+func (a *assessment) storeProbes(ctx context.Context, logClient *client.Client, view *logview.View, probes map[string]hostProbe) error {
+	for host, probe := range probes {
+		if host != a.stored.Host && !probe.IsSuccessor {
+			continue
+		} else if err := probe.StoreResult(ctx, logview.RemoteLog{Client: logClient}, view, &a.stored); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addDetachedFindings applies while no receiver can check the server on request.
@@ -188,7 +243,7 @@ func (a *assessment) addStoredExceptions(found []wire.AsyncException, storedName
 func (a *assessment) addUncheckedChanges(isLeftToReplica bool) {
 	changes := a.stored.Changes
 	if !a.hasEnded && (commitcheck.HasUnseenState(changes) || len(changes) > 0 && !isLeftToReplica) {
-		a.setUnverified(a.State == wire.ReceiverStreaming,
+		a.setUnverified(a.isStreaming(),
 			"the transaction at %s may have changed synchronous_commit of a role, database or subscription, and no check has followed it",
 			changes[0].LSN)
 	}
@@ -196,7 +251,8 @@ func (a *assessment) addUncheckedChanges(isLeftToReplica bool) {
 
 // addUncheckedTimeline applies if the replica follows a promoted server, which then is the old primary.
 func (a *assessment) addUncheckedTimeline(timeline walformat.Timeline) {
-	if timeline > a.stored.Timeline && !a.stored.IsSuccessorPinned {
+	isUnpinned := func(successor logview.Successor) bool { return !successor.IsPinned }
+	if timeline > a.stored.Timeline && (len(a.stored.Successors) == 0 || slices.ContainsFunc(a.stored.Successors, isUnpinned)) {
 		a.setUnverified(false, "no receiver has checked the server of timeline %d, which the replica follows", timeline)
 	}
 }
@@ -223,8 +279,8 @@ func (a *assessment) refuseUnaccepted(acceptedNames []string) error {
 
 // recheckOldPrimary finds a setting that has changed while the fence waited. A failover often stops or restarts
 // the old primary at this point, so it needs no new proof.
-func recheckOldPrimary(ctx context.Context, logClient *client.Client, options Options) error {
-	result, err := assessOldPrimary(ctx, logClient, options)
+func recheckOldPrimary(ctx context.Context, logClient *client.Client, options Options, candidate *replica) error {
+	result, err := assessOldPrimary(ctx, logClient, options, candidate)
 	if err != nil {
 		return err
 	}
@@ -232,10 +288,15 @@ func recheckOldPrimary(ctx context.Context, logClient *client.Client, options Op
 }
 
 // confirmStoredState fails for what a receiver has stored between the previous assessment and the fence.
-// It then stores whether candidate is pinned, since the next fence may come before any receiver has checked it.
+// It then stores candidate as a successor, since the next fence may come before any receiver has checked it.
 func confirmStoredState(ctx context.Context, logClient *client.Client, options Options, candidate *replica, previous assessment) error {
+	var successor logview.Successor
 	if candidate != nil {
-		if err := candidate.readProgress(ctx); err != nil {
+		err := candidate.readProgress(ctx)
+		if err == nil {
+			successor, err = candidate.describeSuccessor(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -254,10 +315,14 @@ func confirmStoredState(ctx context.Context, logClient *client.Client, options O
 			result.setUnverified(false, "the receiver's last check could not show that the commits of %s wait for the log", stored.Host)
 		}
 		err = result.refuseUnaccepted(options.AcceptedNames)
-		if err != nil || candidate == nil || candidate.isPinned == stored.IsSuccessorPinned {
+		if err != nil || candidate == nil {
 			return err
 		}
-		stored.IsSuccessorPinned = candidate.isPinned
+		encoded := stored.EncodeJSON()
+		stored.Successors = append(slices.DeleteFunc(stored.Successors, candidate.isSuccessor), successor)
+		if stored.EncodeJSON() == encoded {
+			return nil
+		}
 		if err := view.AppendSourceState(ctx, logview.RemoteLog{Client: logClient}, stored); !errors.Is(err, client.ErrConflict) {
 			return err
 		}

@@ -30,37 +30,41 @@ const (
 type MarkerWriter struct {
 	format walformat.Format
 	host   pgserver.Host
-	// uniqueSegment and checkpointSegment are the starts of the last segments with such records. Only NoteWAL changes them.
-	uniqueSegment, checkpointSegment walformat.LSN
-	isDue                            atomic.Bool
+	// uniqueSegment is the start of the last segment with a unique record, and requiredSegment that of the last one which needs one,
+	// because a checkpoint is in it or the slot may reach it. Only NoteWAL changes them.
+	uniqueSegment, requiredSegment walformat.LSN
+	isDue                          atomic.Bool
 	// requests is notified when a marker becomes due, and arrivals when it no longer is.
 	requests, arrivals chan struct{}
 }
 
-// NewMarkerWriter is for a stream that continues the log at start. The WAL since source.UniqueLSN may have a checkpoint.
+// NewMarkerWriter is for a stream that continues the log at start. The WAL since source.UniqueLSN may have a checkpoint,
+// or the end of a commit that only the marker's flush report will confirm.
 func NewMarkerWriter(source *pgserver.Server, start walformat.LSN) *MarkerWriter {
 	w := &MarkerWriter{
 		format: source.Format, host: source.Host, uniqueSegment: source.GetSegmentStart(source.UniqueLSN),
-		checkpointSegment: source.GetSegmentStart(start - 1), requests: make(chan struct{}, 1), arrivals: make(chan struct{}, 1),
+		requiredSegment: source.GetSegmentStart(start), requests: make(chan struct{}, 1), arrivals: make(chan struct{}, 1),
 	}
 	w.host.ExpectedAddress = dsn.GetAddress(source.Conn)
-	w.NoteWAL(start, nil)
+	w.NoteWAL(start, nil, 0)
 	return w
 }
 
 // NoteWAL takes each message of the stream, and never blocks. Once a segment has a unique record, the rest of it is not read.
-func (w *MarkerWriter) NoteWAL(lsn walformat.LSN, wal []byte) {
+// uniqueEnd is the end of the last unique record, or 0.
+func (w *MarkerWriter) NoteWAL(lsn walformat.LSN, wal []byte, uniqueEnd walformat.LSN) {
+	w.requiredSegment = max(w.requiredSegment, w.format.GetSegmentStart(uniqueEnd))
 	lastSegment := w.format.GetSegmentStart(lsn + walformat.LSN(len(wal)) - 1)
 	if w.uniqueSegment < lastSegment {
 		for record := range w.format.ListMessageRecords(lsn, wal) {
 			if record.RecordType.IsUnique() {
 				w.uniqueSegment = w.format.GetSegmentStart(record.LSN)
 			} else if record.RecordType == walformat.TypeOnlineCheckpoint || record.RecordType == walformat.TypeShutdownCheckpoint {
-				w.checkpointSegment = w.format.GetSegmentStart(record.LSN)
+				w.requiredSegment = w.format.GetSegmentStart(record.LSN)
 			}
 		}
 	}
-	isDue := w.checkpointSegment > w.uniqueSegment || lastSegment > w.uniqueSegment+maxUnmarkedSegments*w.format.SegmentBytes
+	isDue := w.requiredSegment > w.uniqueSegment || lastSegment > w.uniqueSegment+maxUnmarkedSegments*w.format.SegmentBytes
 	switch wasDue := w.isDue.Swap(isDue); {
 	case isDue && !wasDue:
 		wait.Notify(w.requests)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
@@ -52,11 +53,11 @@ func CheckContinuation(ctx context.Context, a *logview.View, source *pgserver.Se
 	return nil
 }
 
-// CheckIdentity decides on a server with which CompareWAL has found no unique record in common. It fails unless the slot,
+// CheckIdentity decides on a server with which CompareWAL has found no unique record in common. It fails unless
 // the start time or the last replayed transaction rules out a copy that wrote other records of equal lengths.
 // No WAL would show the seam between two such servers, so not even AllowFork overrides it. See journal/postgres-lineage.md.
 func CheckIdentity(ctx context.Context, a *logview.View, source *pgserver.Server, shared walformat.Position, last logview.SourceState) error {
-	if hasConfirmed(source, shared.LSN) {
+	if hasSlotOfEarlierRelease(a, source, shared.LSN, last) {
 		return nil
 	}
 	if isSame, err := source.HasStartTime(ctx, last.StartedAt); isSame || err != nil && !pgserver.IsLoginRefused(err) {
@@ -88,14 +89,29 @@ func hasReplayedLastTransaction(ctx context.Context, a *logview.View, source *pg
 	return endedAt.UnixMicro() == walformat.ParseInteger(replayedAt), nil
 }
 
-// hasConfirmed reports whether the slot shows that the server was accepted before, and retains all that it has not confirmed up to end.
-func hasConfirmed(s *pgserver.Server, end walformat.LSN) bool {
-	return s.IsSlotOwn && s.SlotStart != 0 && s.SlotStart <= end
+// hasSlotOfEarlierRelease reports whether the log's last receiver was of a release that let the slot pass the last unique record,
+// and the server has that slot, at or before end. It is all the evidence that such a receiver has left.
+func hasSlotOfEarlierRelease(a *logview.View, s *pgserver.Server, end walformat.LSN, last logview.SourceState) bool {
+	isStateKnown := a.Last.SectionOffset >= a.FirstOffset || last.Host != ""
+	return isStateKnown && !last.IsCommitRetained && s.Flushed.Timeline == a.Last.Timeline && s.SlotStart != 0 && s.SlotStart <= end
+}
+
+// GetFlushLimit returns the highest LSN that may be reported as flushed after the unique record from start to end, or any LSN if start
+// is 0. The slot moves to the reported LSN, so up to there it retains that record, with which the server proves its lineage after a restart.
+// A record that ends in a later segment is the exception, since a COMMIT waits for it.
+func GetFlushLimit(format walformat.Format, start, end walformat.LSN) walformat.LSN {
+	if start == 0 {
+		return math.MaxUint64
+	}
+	return max(format.GetSegmentStart(start)+format.SegmentBytes-1, end)
 }
 
 // CompareWAL compares the WAL backward from shared, and fails at a difference. It returns the LSN of an equal record that no two
 // servers write alike, or 0 if either side has none. Other equal WAL proves nothing, however long: two servers write it after rows of equal lengths.
-func CompareWAL(ctx context.Context, a *logview.View, source *pgserver.Server, shared walformat.Position) (uniqueLSN walformat.LSN, _ error) {
+// startedAt, if not empty, is the start time of the server that has sent the log's last WAL.
+func CompareWAL(
+	ctx context.Context, a *logview.View, source *pgserver.Server, shared walformat.Position, startedAt string,
+) (uniqueLSN walformat.LSN, _ error) {
 	for to, windowBytes := shared.LSN, walformat.LSN(logview.MinComparedBytes); to > 0; windowBytes = min(4*windowBytes, logview.MaxComparedBytes) {
 		from := max(a.GetSegmentStart(to-1), (to-1)&^(windowBytes-1))
 		if last := (walformat.Position{Timeline: source.History.FindOwner(to - 1).Timeline, LSN: to - 1}); a.IsInFirstSection(last) {
@@ -127,9 +143,12 @@ func CompareWAL(ctx context.Context, a *logview.View, source *pgserver.Server, s
 				return record.LSN, nil
 			}
 		}
-		// The slot proves all that precedes it, so a bulk load does not delay a failover of the log by all of its WAL.
-		if shared.LSN-from >= logview.MaxComparedBytes && source.IsSlotOwn && from <= source.SlotStart {
-			break
+		// The start time proves the rest, so a bulk load does not delay a failover of the log by all of its WAL.
+		if shared.LSN-from >= logview.MaxComparedBytes && startedAt != "" {
+			if isSame, _ := source.HasStartTime(ctx, startedAt); isSame { // After a failure, the comparison decides.
+				break
+			}
+			startedAt = ""
 		}
 	}
 	return 0, nil

@@ -83,13 +83,15 @@ func TestSourceStateFormatVersion5(t *testing.T) {
 }
 
 func TestSourceStateFormatVersion6(t *testing.T) {
-	const encoded = `{"host":"db1:5432","timeline":3,"is_pinned":true,"is_successor_pinned":true,"exceptions":["role:a"],` +
+	const encoded = `{"host":"db1:5432","timeline":3,"is_pinned":true,"is_commit_retained":true,` +
+		`"successors":[{"hosts":["db2:5432"],"started_at":"1.5","is_pinned":true}],"exceptions":["role:a"],` +
 		`"defaults":[{"name":"role:a","role":7,"database":8,"start":1,"end":2}],"changes":[{"lsn":9,"xid":10,"time":11,"is_merged":true}]}`
 	header, _ := hex.DecodeString("5047574c06071401" + "0807060504030201" + "03000000" + "0000000000000000" + "0000000000000000")
 	state := SourceState{
-		Host: "db1:5432", Timeline: 3, IsPinned: true, IsSuccessorPinned: true, ExceptionNames: []string{"role:a"},
-		Defaults: AsyncDefaults{{Name: "role:a", RoleOID: 7, DatabaseOID: 8, StartTime: 1, EndTime: 2}},
-		Changes:  []walformat.CatalogChange{{LSN: 9, TransactionID: 10, Time: 11, IsMerged: true}},
+		Host: "db1:5432", Timeline: 3, IsPinned: true, IsCommitRetained: true, ExceptionNames: []string{"role:a"},
+		Successors: []Successor{{Hosts: []string{"db2:5432"}, StartedAt: "1.5", IsPinned: true}},
+		Defaults:   AsyncDefaults{{Name: "role:a", RoleOID: 7, DatabaseOID: 8, StartTime: 1, EndTime: 2}},
+		Changes:    []walformat.CatalogChange{{LSN: 9, TransactionID: 10, Time: 11, IsMerged: true}},
 	}
 	stored := (&Cursor{Database: testDatabase, Next: walformat.Position{Timeline: 3}, State: state.EncodeJSON()}).EncodeState()
 	if actual, err := ParseChunk(client.Record{Data: stored}); err != nil || actual.Kind != KindSourceState || string(stored) != string(header)+encoded {

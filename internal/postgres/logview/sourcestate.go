@@ -35,6 +35,15 @@ func (d AsyncDefault) AppliesTo(roleOID, databaseOID uint32) bool {
 // AsyncDefaults is never changed in place.
 type AsyncDefaults []AsyncDefault
 
+// Successor is a replica that may have been promoted. Until a receiver accepts it, only the next fence checks it.
+type Successor struct {
+	// Hosts holds each address on which it listens, in the form of SourceState.Host. The first is that of the fence's DSN.
+	Hosts []string `json:"hosts"`
+	// StartedAt and IsPinned are as in SourceState.
+	StartedAt string `json:"started_at"`
+	IsPinned  bool   `json:"is_pinned,omitempty"`
+}
+
 // sectionStateIndex is the index, within a section, of its KindSourceState.
 const sectionStateIndex = 2
 
@@ -60,8 +69,10 @@ type SourceState struct {
 	ReloadedAt string `json:"reloaded_at,omitempty"`
 	// IsPinned is true if synchronous_standby_names and synchronous_commit are on the postmaster's command line.
 	IsPinned bool `json:"is_pinned,omitempty"`
-	// IsSuccessorPinned is the same for the replica of the last fence.
-	IsSuccessorPinned bool `json:"is_successor_pinned,omitempty"`
+	// IsCommitRetained is true if the slot retains the log's last unique record, which it did not before version 6.
+	IsCommitRetained bool `json:"is_commit_retained,omitempty"`
+	// Successors holds the replicas for which a fence has passed since a receiver last accepted a server.
+	Successors []Successor `json:"successors,omitempty"`
 	// ExceptionNames and IsUnverified are the result of the last check that commits wait for the log.
 	ExceptionNames []string `json:"exceptions,omitempty"`
 	IsUnverified   bool     `json:"is_unverified,omitempty"`

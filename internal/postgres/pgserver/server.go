@@ -43,8 +43,6 @@ type Server struct {
 	HasSlot     bool
 	// SlotStart is the oldest WAL that the slot retains, or 0 if it retains none.
 	SlotStart walformat.LSN
-	// IsSlotOwn is true if a receiver may have created the slot. On a new timeline it is a copy, as Patroni makes on every standby.
-	IsSlotOwn bool
 	// UniqueLSN is a record near the log's end that only this server or its ancestor can have written, or 0 if none is known.
 	UniqueLSN walformat.LSN
 	// maxClockOffset bounds how far the server's clock is ahead of this host's. ReadWAL sets it.
@@ -162,8 +160,8 @@ func (s *Server) startStatusUpdates(ctx context.Context) (stop func()) {
 	socket := s.Conn.Conn()
 	sending.Go(func() {
 		for wait.Sleep(ctx, MinEmbeddedTimeout/4) == nil {
-			message, _ := NewStatusUpdate(0, time.Now(), false).Encode(nil) // It fails only for a gigabyte.
-			_, _ = socket.Write(message)                                    // If it fails, so does the read.
+			message, _ := NewStatusUpdate(0, 0, time.Now(), false).Encode(nil) // It fails only for a gigabyte.
+			_, _ = socket.Write(message)                                       // If it fails, so does the read.
 		}
 	})
 	return func() {
@@ -179,9 +177,9 @@ func (s *Server) GetFileTimeline(lsn walformat.LSN) walformat.Timeline {
 }
 
 // NewStatusUpdate returns a standby status update.
-func NewStatusUpdate(saved walformat.LSN, now time.Time, requestReply bool) *pgproto3.CopyData {
+func NewStatusUpdate(written, flushed walformat.LSN, now time.Time, requestReply bool) *pgproto3.CopyData {
 	status := append(make([]byte, 0, 34), pglogrepl.StandbyStatusUpdateByteID)
-	for _, field := range [...]uint64{uint64(saved), uint64(saved), 0, uint64(now.UnixMicro() - walformat.PostgresEpochMicroseconds)} {
+	for _, field := range [...]uint64{uint64(written), uint64(flushed), 0, uint64(now.UnixMicro() - walformat.PostgresEpochMicroseconds)} {
 		status = binary.BigEndian.AppendUint64(status, field)
 	}
 	if status = append(status, 0); requestReply {

@@ -213,7 +213,8 @@ func (r *receiver) runSession(ctx context.Context, source *pgserver.Server) erro
 	}
 	lastHost := state.Host
 	state.Host, state.User, state.AcceptedNames = pgserver.IdentifyHost(source.Host), source.Host.GetUser(), r.options.AcceptedNames
-	state.ApplicationName, state.Timeline, state.IsSuccessorPinned = r.options.ApplicationName, source.Flushed.Timeline, false
+	state.ApplicationName, state.Timeline = r.options.ApplicationName, source.Flushed.Timeline
+	state.Successors, state.IsCommitRetained = nil, true
 	current, err := source.ReadSettings(setupCtx)
 	if err != nil {
 		return err
@@ -274,10 +275,10 @@ func (r *receiver) findStart(ctx context.Context, log logview.ReceiverLog, sourc
 	}
 	source.ListedHosts = primary.ListedHosts
 	a, err := logview.OpenSuffix(ctx, log, bounds, primary.FirstStoredOffset)
-	start, state, err := r.findStartIn(ctx, a, err, source)
+	start, state, err := r.findStartIn(ctx, a, err, primary, source)
 	if errors.Is(err, lineage.ErrUnproven) && a.IsSuffix {
 		a, err = logview.OpenViewOf(ctx, log, logview.Source{})
-		start, state, err = r.findStartIn(ctx, a, err, source)
+		start, state, err = r.findStartIn(ctx, a, err, primary, source)
 	}
 	if limit := walformat.LSN(primary.MaxRecordBytes); err == nil && limit > 0 {
 		if start.PageBytes, start.MaxWALBytes = source.PageBytes, limit-logview.HeaderBytes; limit < logview.HeaderBytes+source.PageBytes {
@@ -288,7 +289,9 @@ func (r *receiver) findStart(ctx context.Context, log logview.ReceiverLog, sourc
 }
 
 // findStartIn is findStart for an archive, and the error with which it was opened.
-func (r *receiver) findStartIn(ctx context.Context, a *logview.View, err error, source *pgserver.Server) (resumed logview.Cursor, state logview.SourceState, _ error) {
+func (r *receiver) findStartIn(
+	ctx context.Context, a *logview.View, err error, primary *wire.ReceiverStatus, source *pgserver.Server,
+) (resumed logview.Cursor, state logview.SourceState, _ error) {
 	isEmpty := errors.Is(err, logview.ErrEmptyLog)
 	var sectionState string
 	if err == nil || errors.Is(err, logview.ErrNoWholeSection) {
@@ -302,7 +305,7 @@ func (r *receiver) findStartIn(ctx context.Context, a *logview.View, err error, 
 	if err := source.Describe(describeCtx); err != nil {
 		return resumed, state, err
 	}
-	// Only a server that is accepted gets a slot. Any other would retain WAL forever, and the slot counts as evidence later.
+	// Only a server that is accepted gets a slot. Any other would retain WAL forever.
 	if !isEmpty {
 		if source.Flushed.Timeline == a.Last.Timeline && source.HasMovedFrom(state.Host) {
 			if isSame, _ := source.HasStartTime(ctx, state.StartedAt); isSame { // Otherwise the stricter rules for another server apply.
@@ -330,7 +333,7 @@ func (r *receiver) findStartIn(ctx context.Context, a *logview.View, err error, 
 		}
 	}
 	if err = source.PrepareSlot(ctx, quoteSlot(r.options.Slot)); err == nil && isEmpty {
-		resumed = planStart(a.EndOffset, source)
+		resumed, err = planStart(a.EndOffset, primary, source)
 	}
 	return resumed, state, err
 }

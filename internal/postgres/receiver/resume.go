@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/lineage"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 var (
@@ -16,11 +18,20 @@ var (
 	errUnchecked     = errors.New("its settings could not be checked")
 )
 
-// planStart returns the cursor for an empty log: the first byte of the oldest
-// segment that the slot retains.
-func planStart(endOffset client.Offset, source *pgserver.Server) logview.Cursor {
+// planStart returns the cursor for a log without WAL: the first byte of the oldest segment that the slot retains.
+//
+// The record before endOffset may be trimmed, so its term comes from primary. That reply must precede the read which
+// found the log empty: a later one might describe records that an override has put there since.
+func planStart(endOffset client.Offset, primary *wire.ReceiverStatus, source *pgserver.Server) (logview.Cursor, error) {
+	if primary.SavedOffset != endOffset {
+		return logview.Cursor{}, logview.LogError{Err: fmt.Errorf("the log's end has moved from offset %d to %d", primary.SavedOffset, endOffset)}
+	}
 	source.UniqueLSN = 0
-	return lineage.NewCursor(source, source.GetSegmentStart(cmp.Or(source.SlotStart, source.Flushed.LSN)), endOffset)
+	start := lineage.NewCursor(source, source.GetSegmentStart(cmp.Or(source.SlotStart, source.Flushed.LSN)), endOffset)
+	if primary.LastTerm != 0 {
+		start.StartAfter = client.Cursor{Offset: endOffset - 1, Term: primary.LastTerm}
+	}
+	return start, nil
 }
 
 // planResume returns the cursor after the log's last record, or an error if
@@ -36,11 +47,8 @@ func (r *receiver) planResume(ctx context.Context, a *logview.View, source *pgse
 	if err == nil {
 		err = source.ReadSlot(ctx, quoteSlot(r.options.Slot))
 	}
-	// The last source itself is on a new timeline if it has sent only WAL of the parent so far.
-	isLastSource := source.Flushed.Timeline == last.Timeline && !source.HasMovedFrom(last.Host)
-	source.IsSlotOwn = source.Flushed.Timeline == a.Last.Timeline || isLastSource
 	if err == nil {
-		source.UniqueLSN, err = lineage.CompareWAL(ctx, a, source, shared)
+		source.UniqueLSN, err = lineage.CompareWAL(ctx, a, source, shared, last.StartedAt)
 	}
 	if err == nil && source.UniqueLSN == 0 {
 		err = lineage.CheckContinuation(ctx, a, source, shared)

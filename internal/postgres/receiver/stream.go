@@ -62,6 +62,8 @@ type stream struct {
 	// scanner finds the changes of the catalog. Those before minChangeLSN precede the database's first check.
 	scanner      walformat.ChangeScanner
 	minChangeLSN walformat.LSN
+	// appendedLimit is the flushLimit that applies once the appends so far are saved.
+	appendedLimit walformat.LSN
 	// isAwaitingMessage is true once the read deadline of the next message is set.
 	isAwaitingMessage bool
 	// input counts what the server has sent, and deadlineByteCount is that count when the deadline was set.
@@ -81,7 +83,11 @@ type stream struct {
 	mutex sync.Mutex
 	// saved is the end of the saved WAL, and confirmed the LSN to report, or 0, which PostgreSQL takes as none.
 	saved, confirmed walformat.LSN
-	report           []byte
+	// flushLimit is the result of lineage.GetFlushLimit for the saved WAL.
+	flushLimit walformat.LSN
+	// awaitedLSN is the end of the WAL of a walsender that has asked for a reply, as one does that stops. It is 0 once that is answered.
+	awaitedLSN walformat.LSN
+	report     []byte
 }
 
 // streamWAL returns nil when the server has sent all WAL up to the cursor's limit, or stops. After a
@@ -103,8 +109,10 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 	}
 	// The log's state already has the changes that end in these pages.
 	s.scanner.Scan(s.Next.LSN-walformat.LSN(len(s.PrecedingPages)), s.PrecedingPages)
+	s.scanner.UniqueStart, s.scanner.UniqueEnd = source.UniqueLSN, 0
+	s.appendedLimit = lineage.GetFlushLimit(source.Format, source.UniqueLSN, 0)
 	if s.HasPrefix {
-		s.reportSaved(s.Next.LSN, false)
+		s.reportSaved(s.Next.LSN, s.appendedLimit)
 	} else {
 		s.minChangeLSN = source.Flushed.LSN
 	}
@@ -210,13 +218,16 @@ func (s *stream) handleCopyData(data []byte) error {
 			return err
 		}
 		s.reports.serverLSN.Store(uint64(message.ServerWALEnd))
-		defer s.markers.NoteWAL(message.WALStart, message.WALData) // Commits wait for the append.
-		return s.appendWAL(message.WALStart, message.WALData)
+		err = s.appendWAL(message.WALStart, message.WALData) // Commits wait for it, so it comes first.
+		s.markers.NoteWAL(message.WALStart, message.WALData, s.scanner.UniqueEnd)
+		return err
 	case len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
-		// The next report answers it. A stopping walsender repeats its request
-		// after each reply, so replying at once would make both ends spin.
+		message, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
 		s.reports.recordKeepalive()
-		return nil
+		if message.ReplyRequested {
+			s.noteReplyRequest(message.ServerWALEnd)
+		}
+		return err
 	default:
 		return errors.New("PostgreSQL sent an unknown replication message")
 	}
@@ -238,6 +249,9 @@ func (s *stream) appendWAL(lsn walformat.LSN, data []byte) error {
 	for len(data) > 0 && s.logFailure.Load() == nil {
 		var records [][]byte
 		records, data = s.Advance(&s.buffer, data)
+		if s.scanner.UniqueEnd <= s.Next.LSN { // Otherwise a later append completes that record.
+			s.appendedLimit = lineage.GetFlushLimit(s.scanner.Format, s.scanner.UniqueStart, s.scanner.UniqueEnd)
+		}
 		s.appendRecords(records...)
 	}
 	return nil
@@ -245,13 +259,13 @@ func (s *stream) appendWAL(lsn walformat.LSN, data []byte) error {
 
 // appendRecords needs appendMutex, and a cursor that has already advanced past the records.
 func (s *stream) appendRecords(records ...[]byte) {
-	end := s.Next.LSN
+	end, flushLimit := s.Next.LSN, s.appendedLimit
 	s.nextOffset.Store(uint64(s.Offset))
 	s.pendingCount.Add(1)
 	err := s.pipeline.AppendAt(s.Offset-client.Offset(len(records)), func(_ client.Offset, err error) {
 		s.pendingCount.Add(-1)
 		if err == nil {
-			s.reportSaved(end, false)
+			s.reportSaved(end, flushLimit)
 		} else {
 			s.endStream(err)
 		}
@@ -277,7 +291,7 @@ func (s *stream) storeStates(ctx context.Context) {
 // reportPeriodically runs until ctx ends, or ends the stream if the log stalls.
 func (s *stream) reportPeriodically(ctx context.Context, stallTimeout time.Duration) {
 	for lastSaved, lastProgress := walformat.LSN(0), time.Now(); ctx.Err() == nil; {
-		if saved := s.reportSaved(0, true); saved > lastSaved || s.pendingCount.Load() == 0 {
+		if saved := s.requestKeepalive(); saved > lastSaved || s.pendingCount.Load() == 0 {
 			lastSaved, lastProgress = saved, time.Now()
 		} else if time.Since(lastProgress) >= stallTimeout {
 			s.endStream(fmt.Errorf("the log has saved no WAL for %s", stallTimeout))
@@ -318,23 +332,50 @@ func (s *stream) watchLogEnd(ctx context.Context, log logview.LogReader, stallTi
 	}
 }
 
-// reportSaved raises the saved LSN to at least lsn, and sends it as the written
-// and flushed position, so that no synchronous_commit level is told of WAL that
-// is not saved. The applied position is none. A second change of the catalog may hold the report back. It returns the saved LSN.
-func (s *stream) reportSaved(lsn walformat.LSN, requestReply bool) walformat.LSN {
+// reportSaved takes the end of WAL that is saved, and the flushLimit of that WAL.
+func (s *stream) reportSaved(lsn, flushLimit walformat.LSN) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.logFailure.Load() != nil {
-		return s.saved // The connection may belong to the next stream.
-	}
-	if lsn > s.saved {
-		s.saved = lsn
+	if lsn > s.saved && s.logFailure.Load() == nil {
+		s.saved, s.flushLimit = lsn, flushLimit
 		s.reports.savedLSN.Store(uint64(lsn))
 	}
-	now := time.Now()
-	s.confirmed = max(s.confirmed, min(s.saved, s.shared.getConfirmationLimit()))
-	s.sendMessage(now, pgserver.NewStatusUpdate(s.confirmed, now, requestReply))
+	s.sendStatus(false)
+}
+
+// requestKeepalive repeats the report, and returns the saved LSN.
+func (s *stream) requestKeepalive() walformat.LSN {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sendStatus(true)
 	return s.saved
+}
+
+// noteReplyRequest answers at once only if that ends the walsender. One that stops repeats its request
+// after each other reply, so both ends would spin. The next report answers it then.
+func (s *stream) noteReplyRequest(serverEnd walformat.LSN) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.awaitedLSN = serverEnd
+	if s.confirmed == serverEnd && s.flushLimit < serverEnd {
+		s.sendStatus(false)
+	}
+}
+
+// sendStatus needs the mutex. It sends the saved LSN as the written position, and up to flushLimit as the flushed one, so that no
+// synchronous_commit level is told of WAL that is not saved. The applied position is none. A second change of the catalog may hold both back.
+func (s *stream) sendStatus(requestReply bool) {
+	if s.logFailure.Load() != nil {
+		return // The connection may belong to the next stream.
+	}
+	s.confirmed = max(s.confirmed, min(s.saved, s.shared.getConfirmationLimit()))
+	flushed := min(s.confirmed, s.flushLimit)
+	if flushed < s.confirmed && s.confirmed == s.awaitedLSN {
+		// A walsender stops once all of its WAL is flushed. Without a flushed position it takes the written one, and leaves the slot.
+		flushed, s.awaitedLSN = 0, 0
+	}
+	now := time.Now()
+	s.sendMessage(now, pgserver.NewStatusUpdate(s.confirmed, flushed, now, requestReply))
 }
 
 // sendMessage needs the mutex.

@@ -44,7 +44,7 @@ type Options struct {
 // Restore writes the WAL segment or timeline history file with the given name
 // to path. The unwritten rest of a timeline's last segment is zeros.
 func Restore(ctx context.Context, logClient *client.Client, options Options, name, path string) error {
-	if err := checkTrap(options.DataDirectory); err != nil {
+	if err := checkTrap(options.DataDirectory, path); err != nil {
 		return err
 	}
 	parsed, err := walformat.ParseFileName(name)

@@ -41,6 +41,9 @@ type ChangeScanner struct {
 	// record holds the current record, or only its header unless it is a commit. remainingBytes of it are still to come.
 	record                    []byte
 	recordLSN, remainingBytes LSN
+	// UniqueStart and UniqueEnd delimit the last complete record that is unique, or whose start the scanner has not seen.
+	// Each COMMIT waits for the end of such a record.
+	UniqueStart, UniqueEnd LSN
 }
 
 // Scan takes the WAL at lsn, which follows that of the previous call. Like a walsender's message, it starts and ends
@@ -84,6 +87,9 @@ func (s *ChangeScanner) scanPage(changes []CatalogChange, lsn LSN, page []byte) 
 		s.record = append(s.record, part[:headerPartBytes]...)
 		s.remainingBytes -= LSN(len(part))
 		lsn = (lsn + LSN(len(part)) + recordAlignment - 1) &^ (recordAlignment - 1)
+		if s.remainingBytes == 0 && (s.isPartial || len(s.record) >= RecordHeaderBytes && parseRecordType(s.record).IsUnique()) {
+			s.UniqueStart, s.UniqueEnd = s.recordLSN, lsn
+		}
 		if s.isPartial && s.remainingBytes == 0 {
 			changes, s.isPartial = append(changes, CatalogChange{LSN: s.recordLSN}), false
 			continue
