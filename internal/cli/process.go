@@ -47,11 +47,10 @@ The witnesses decide whether it is the primary or a standby. It logs to stderr.`
 		if err != nil {
 			return nil, err
 		}
-		replica := server.GetDefaultReplica()
 		serve := func(ctx context.Context, handler http.Handler) error {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
-			go receiver.RunEmbedded(ctx, replica, process.Name, logger)
+			go receiver.RunEmbedded(ctx, server.ListReplicas, process.Name, logger)
 			return server.Serve(ctx, handler)
 		}
 		return &service{serve: serve, api: httpapi.NewNodeHandler(server, process), health: httpapi.NewNodeHealthHandler(server)}, nil

@@ -143,10 +143,14 @@ func mergeReports(statuses []wire.ReceiverStatus) *wire.ReceiverStatus {
 	return merged
 }
 
-// serveReceiver takes the reports of a receiver in another process.
+// serveReceiver takes the reports of a receiver in another process. A connection serves one replica, until that closes.
 func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
-	replica := h.GetDefaultReplica()
-	defer replica.receivers.setStatus(conn, nil)
+	var replica *Replica
+	defer func() {
+		if replica != nil {
+			replica.receivers.setStatus(conn, nil)
+		}
+	}()
 	for conn.SetDeadline(time.Now().Add(receiverTimeout)) == nil {
 		status, err := wire.ReadReceiverStatus(conn.Frames)
 		if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
@@ -155,11 +159,14 @@ func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
 		if err != nil {
 			return
 		}
-		if refusal := wire.CheckLog(status.Log); refusal != nil {
+		resolved, refusal := h.resolveLog(&conn.Peer, status.Log)
+		if refusal != nil {
 			conn.Refuse(refusal)
 			return
+		} else if replica != nil && resolved != replica {
+			return
 		}
-		status.Name, status.IsEmbedded = conn.Peer.Name, false
+		replica, status.Name, status.IsEmbedded = resolved, conn.Peer.Name, false
 		if wire.WriteMessage(conn, replica.answerReceiver(ctx, conn, status)) != nil {
 			return
 		}

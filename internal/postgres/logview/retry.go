@@ -34,5 +34,6 @@ func (b *RetryTimer) Sleep(ctx context.Context) {
 
 // IsPermanentLogError reports whether the log would refuse a repetition of the request too.
 func IsPermanentLogError(err error) bool {
-	return errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrWrongKind)
+	return errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrWrongKind) ||
+		errors.Is(err, client.ErrUnknownLog) || errors.Is(err, client.ErrLogDeleted)
 }

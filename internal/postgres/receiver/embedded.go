@@ -23,8 +23,9 @@ const (
 	loginCheckInterval = 30 * time.Second
 )
 
-// Host is the data node in which RunEmbedded runs. node.Replica documents the methods.
-type Host interface {
+// Replica is one log on the data node in which RunEmbedded runs. node.Replica documents the methods.
+type Replica interface {
+	GetLifetime() context.Context
 	GetConfiguration() *topology.View
 	GetLocation() wire.Location
 	SubscribeToLocation() <-chan struct{}
@@ -50,8 +51,8 @@ type duty struct {
 	timeout time.Duration
 }
 
-func findDuty(host Host, name string) duty {
-	configuration := host.GetConfiguration()
+func findDuty(replica Replica, name string) duty {
+	configuration := replica.GetConfiguration()
 	if configuration == nil || configuration.Database == nil {
 		return duty{}
 	}
@@ -59,38 +60,38 @@ func findDuty(host Host, name string) duty {
 		return duty{}
 	}
 	policy := &configuration.Policy
-	return duty{configuration.Database, host.GetLocation().IsPrimary, policy.WANCompression, max(configuration.FailureTimeout, pgserver.MinEmbeddedTimeout)}
+	return duty{configuration.Database, replica.GetLocation().IsPrimary, policy.WANCompression, max(configuration.FailureTimeout, pgserver.MinEmbeddedTimeout)}
 }
 
 func (d duty) isEqual(other duty) bool {
 	return d.database.IsEqual(other.database) && d.isPrimary == other.isPrimary && d.isCompressing == other.isCompressing && d.timeout == other.timeout
 }
 
-// RunEmbedded receives the WAL of the configuration's database while host, the node with the
+// runReplica receives the WAL of the configuration's database while replica, on the node with the
 // given name, is the log's primary. While it is a synchronous standby, it tests that it could.
-// It returns when ctx ends.
-func RunEmbedded(ctx context.Context, host Host, name string, logger *slog.Logger) {
-	for ctx.Err() == nil {
-		current := findDuty(host, name)
+// It returns when ctx ends, or the database is detached.
+func runReplica(ctx context.Context, replica Replica, name string, logger *slog.Logger) {
+	for ctx.Err() == nil && replica.GetConfiguration().Database != nil {
+		current := findDuty(replica, name)
 		dutyCtx, cancel := context.WithCancel(ctx)
 		var workers sync.WaitGroup
 		if current.database != nil {
-			reports := newReporter(host)
+			reports := newReporter(replica)
 			reports.status.Database = current.database
 			if current.isPrimary {
-				workers.Go(func() { current.receiveWAL(dutyCtx, host, reports, logger) })
+				workers.Go(func() { current.receiveWAL(dutyCtx, replica, reports, logger) })
 			} else {
 				reports.setProblem(wire.ReceiverStandby, nil)
 				workers.Go(func() { current.watchLogin(dutyCtx, reports) })
 			}
 			workers.Go(func() { reports.reportPeriodically(dutyCtx) })
 		}
-		for changed := host.SubscribeToLocation(); findDuty(host, name).isEqual(current) && wait.Receive(ctx, changed); {
-			changed = host.SubscribeToLocation()
+		for changed := replica.SubscribeToLocation(); findDuty(replica, name).isEqual(current) && wait.Receive(ctx, changed); {
+			changed = replica.SubscribeToLocation()
 		}
 		cancel()
 		workers.Wait()
-		host.ForgetReceiver()
+		replica.ForgetReceiver()
 	}
 }
 
@@ -104,9 +105,9 @@ func (d duty) listDSNs() (dsns []string) {
 	return dsns
 }
 
-func (d duty) receiveWAL(ctx context.Context, host Host, reports *reporter, logger *slog.Logger) {
+func (d duty) receiveWAL(ctx context.Context, replica Replica, reports *reporter, logger *slog.Logger) {
 	options := ReceiveOptions{Slot: d.database.Slot, ApplicationName: d.database.ApplicationName, AcceptedNames: d.database.AcceptedNames, Logger: logger}
-	r := &receiver{options: options, log: embeddedLog{host}, reports: reports, stallTimeout: d.timeout, isCompressing: d.isCompressing}
+	r := &receiver{options: options, log: embeddedLog{replica}, reports: reports, stallTimeout: d.timeout, isCompressing: d.isCompressing}
 	for ctx.Err() == nil {
 		r.noteFailure(r.run(ctx, d.listDSNs()...), 0)
 		wait.Sleep(ctx, permanentRetryDelay)

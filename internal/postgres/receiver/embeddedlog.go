@@ -25,11 +25,11 @@ const (
 )
 
 // embeddedLog is the receiverLog of the primary's own replica.
-type embeddedLog struct{ Host }
+type embeddedLog struct{ Replica }
 
 // NewReader honors only From and Count, which must be positive and name saved records.
 func (l embeddedLog) NewReader(options client.ReadOptions) logview.RecordReader {
-	return &embeddedReader{host: l.Host, next: options.From, remainingCount: options.Count}
+	return &embeddedReader{replica: l.Replica, next: options.From, remainingCount: options.Count}
 }
 
 func (l embeddedLog) DescribePrimary(ctx context.Context) (*wire.ReceiverStatus, error) {
@@ -38,7 +38,7 @@ func (l embeddedLog) DescribePrimary(ctx context.Context) (*wire.ReceiverStatus,
 
 // embeddedReader is a recordReader, and the wire.ReadSink of its own reads.
 type embeddedReader struct {
-	host Host
+	replica Replica
 	// next and remainingCount describe the records after the buffered ones.
 	next           *client.Offset
 	remainingCount uint64
@@ -48,7 +48,7 @@ type embeddedReader struct {
 
 func (r *embeddedReader) Next(ctx context.Context) (client.Record, error) {
 	if len(r.buffered) == 0 && r.remainingCount > 0 {
-		if err := r.host.Read(ctx, wire.ReadRequest{From: r.next, Count: min(r.remainingCount, maxBufferedRecords), Follow: true}, r); err != nil {
+		if err := r.replica.Read(ctx, wire.ReadRequest{From: r.next, Count: min(r.remainingCount, maxBufferedRecords), Follow: true}, r); err != nil {
 			return client.Record{}, err
 		}
 	}
@@ -90,7 +90,7 @@ func (*embeddedReader) Close()                          {}
 // embeddedPipeline never retries, yet it needs a producer's sequence numbers. Offsets alone do not
 // keep a prefix: if a fence takes the offset of one append, the next one's condition holds.
 type embeddedPipeline struct {
-	host    Host
+	replica Replica
 	ctx     context.Context //nolint:containedctx // As in client.Pipeline.
 	source  *poller.Conn
 	message wire.Append
@@ -107,7 +107,7 @@ type embeddedPipeline struct {
 
 func (l embeddedLog) NewPipeline(ctx context.Context, source *poller.Conn, last client.Cursor) logview.Pipeline {
 	return &embeddedPipeline{
-		host: l.Host, ctx: ctx, source: source, start: wire.RequireLast(last),
+		replica: l.Replica, ctx: ctx, source: source, start: wire.RequireLast(last),
 		message: wire.Append{Producer: ids.NewProducerID(), NotBefore: wire.AnyOffset},
 	}
 }
@@ -115,7 +115,7 @@ func (l embeddedLog) NewPipeline(ctx context.Context, source *poller.Conn, last 
 // RunSource leaves input in the socket while the pipeline is full.
 func (p *embeddedPipeline) RunSource(receiveMessage func() error) error {
 	defer context.AfterFunc(p.ctx, p.source.Wake)()
-	return p.host.RunWALReader(p.source, func() error {
+	return p.replica.RunWALReader(p.source, func() error {
 		for !p.isFull() || p.ctx.Err() != nil {
 			if err := receiveMessage(); err != nil {
 				return err
@@ -149,7 +149,7 @@ func (p *embeddedPipeline) AppendAt(expectedOffset client.Offset, done func(clie
 		}
 		p.message.Sequence++
 		p.message.SetCondition(condition)
-		failure = p.host.StartWALAppend(p.message, records, func(result *wire.AppendResult) {
+		failure = p.replica.StartWALAppend(p.message, records, func(result *wire.AppendResult) {
 			var err error
 			if result.Code != wire.CodeOK {
 				err = &wire.Error{Code: result.Code, Message: result.Message}
@@ -181,7 +181,7 @@ func (p *embeddedPipeline) finishAppend(byteCount int, err error) {
 
 // Close waits for the pending appends, or for the end of the pipeline's context.
 func (p *embeddedPipeline) Close() error {
-	defer p.host.ReleaseProducer(p.message.Producer)
+	defer p.replica.ReleaseProducer(p.message.Producer)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.pendingCount > 0 {

@@ -16,7 +16,7 @@ import (
 
 // recordingHost serves records whose term is their offset plus 1, and records the condition of each append.
 type recordingHost struct {
-	Host
+	Replica
 	records    [][]byte
 	conditions []wire.Condition
 }

@@ -34,6 +34,8 @@ type Options struct {
 	ArchiveURL, ArchiveSettingsPath string
 	// Cluster is the ID of the cluster that is read. It may be empty for an archive.
 	Cluster client.ClusterID
+	// LogName is the name of the log that is read, or empty for `default`.
+	LogName string
 	// StartReadAhead, if set, starts a process that calls ServeReadAhead with
 	// listener and the arguments of Restore. It must not wait for that process.
 	StartReadAhead func(listener *os.File) error
