@@ -40,6 +40,7 @@ type testNode struct {
 	*Replica
 	t           *testing.T
 	dialer      *transport.Dialer
+	witness     *witness.Server
 	disk        *faultyDisk
 	attachCount *attachCounter
 	// stop returns once Serve has.
@@ -90,6 +91,7 @@ func startCluster(t *testing.T, syncStandbyCount int, configure func(*config.Nod
 	startServing(t, voter.Serve)
 	for _, bundle := range cluster.Bundles[:len(names)] {
 		nodes = append(nodes, startProcess(t, must(config.LoadProcess(bundle.Path))(t), dialer))
+		nodes[len(nodes)-1].witness = voter
 	}
 	require.WaitUntil(t, testTimeout, "the first node is the primary", nodes[0].isWritable)
 	return nodes

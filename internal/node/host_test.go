@@ -6,19 +6,22 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+	"weak"
 
-	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/node/reads"
@@ -27,92 +30,104 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
-	"github.com/epochlog/epochlog/internal/wait"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
-// restart returns a new process of n, whose store on fileSystem has the logs from 0 to logCount-1.
-func (n *testNode) restart(fileSystem vfs.FS, logCount ids.LogID, idleLogTimeout time.Duration) *testNode {
-	t := n.t
+// restart returns a new process of n on fileSystem.
+func (n *testNode) restart(fileSystem vfs.FS, idleLogTimeout time.Duration) *testNode {
 	n.stop()
-	store := must(wal.OpenStore(wal.Options{FS: fileSystem, Directory: n.process.DataDirectory}))(t)
-	for id := range logCount {
-		must(store.CreateLog(id))(t)
-	}
-	require.NoError(t, store.Close())
-	host := must(openHost(n.process, slog.New(slog.DiscardHandler), fileSystem))(t)
+	host := must(openHost(n.process, slog.New(slog.DiscardHandler), fileSystem))(n.t)
 	host.idleLogTimeout = idleLogTimeout
-	serve := func(ctx context.Context, handler http.Handler) error {
-		var announcer sync.WaitGroup
-		defer announcer.Wait()
-		announcer.Go(host.announceOtherLogs)
-		return host.Serve(ctx, handler)
-	}
-	return &testNode{Host: host, Replica: host.GetDefaultReplica(), t: t, dialer: n.dialer, stop: startServing(t, serve)}
+	stop := startServing(n.t, host.Serve)
+	return &testNode{Host: host, Replica: host.GetDefaultReplica(), t: n.t, dialer: n.dialer, witness: n.witness, stop: stop}
 }
 
-// otherEpochOffset is by how much the epoch of every other log exceeds that of `default`.
-const otherEpochOffset = 1000
-
-// announceOtherLogs stands in for the witnesses, which have only `default`. It gives every other log a record with the same roles.
-func (h *Host) announceOtherLogs() {
-	sender := wire.Peer{Endpoint: h.process.Witnesses[0], IsWitness: true}
-	for wait.Sleep(h.lifetime, 20*time.Millisecond) == nil {
-		view := h.GetDefaultReplica().GetConfiguration()
-		if view == nil {
-			continue
-		}
-		announce := &wire.Announce{Nonce: wire.Nonce{Boot: h.GetDefaultReplica().GetStatus().Report.Process.Boot, Count: uint64(clock.Now().Sub(h.startedAt))}}
-		for log := range ids.LogID(len(h.ListReplicas()) - 1) {
-			configuration := view.Configuration
-			configuration.Log, configuration.Epoch = log+1, view.Epoch+otherEpochOffset
-			announce.Logs = append(announce.Logs, &configuration)
-		}
-		h.handleControl(sender, &wire.Control{Announce: announce})
-	}
+// testLog is a log and the records that were saved in it.
+type testLog struct {
+	id      ids.LogID
+	name    string
+	records [][]byte
 }
 
-// selectLog returns n with the replica of log.
-func (n testNode) selectLog(log ids.LogID) *testNode {
-	n.Replica = n.FindReplica(log)
+func (n *testNode) submitChanges(requests ...witness.Request) []witness.Outcome {
+	n.t.Helper()
+	outcomes := n.witness.SubmitAll(n.t.Context(), requests)
+	for _, outcome := range outcomes {
+		require.NoError(n.t, outcome.Err)
+	}
+	return outcomes
+}
+
+// createLogs returns `default`, and then count logs with a replica on every node.
+func (n *testNode) createLogs(count int) []*testLog {
+	var requests []witness.Request
+	for index := range count {
+		change := topology.Change{Kind: topology.KindCreateLog, Name: fmt.Sprint("log-", index), Placement: topology.Placement{IsAll: true}}
+		requests = append(requests, witness.Request{Change: change})
+	}
+	logs := []*testLog{{name: topology.DefaultLogName}}
+	for _, outcome := range n.submitChanges(requests...) {
+		logs = append(logs, &testLog{id: outcome.Result.Current.Log, name: outcome.Result.Current.Name})
+	}
+	return logs
+}
+
+// selectLog returns n with the replica of log, which may be nil.
+func (n testNode) selectLog(log *testLog) *testNode {
+	n.Replica = n.FindReplica(log.id)
 	return &n
 }
 
 func (n *testNode) isWritable() bool {
+	if n.Replica == nil {
+		return false
+	}
 	_, err := n.GetBounds(n.t.Context())
 	return err == nil
 }
 
-// appendToEach appends to each log of expected concurrently, and adds the saved records to it.
-func (n *testNode) appendToEach(expected [][][]byte, recordCount int) {
+func waitForPrimary(log *testLog, nodes ...*testNode) (primary *testNode) {
+	require.WaitUntil(nodes[0].t, testTimeout, log.name+" is writable", func() bool {
+		return slices.ContainsFunc(nodes, func(n *testNode) bool {
+			primary = n.selectLog(log)
+			return primary.isWritable()
+		})
+	})
+	return primary
+}
+
+// appendToEach appends to the logs concurrently.
+func appendToEach(logs []*testLog, recordCount int, nodes ...*testNode) {
 	var running sync.WaitGroup
-	for log := range ids.LogID(len(expected)) {
-		require.WaitUntil(n.t, testTimeout, "the log is writable", n.selectLog(log).isWritable)
-		client := n.connect(wire.ServiceClient)
-		client.log = log
+	for _, log := range logs {
+		client := waitForPrimary(log, nodes...).connect(wire.ServiceClient)
+		client.log = log.id
 		running.Go(func() {
 			defer client.Close()
 			for range recordCount {
-				data := fmt.Appendf(nil, "record %d of log %d", len(expected[log]), log)
-				require.Equal(n.t, "offset", client.requireSaved(data), ids.Offset(len(expected[log])))
-				expected[log] = append(expected[log], data)
+				data := fmt.Appendf(nil, "record %d of log %d", len(log.records), log.id)
+				require.Equal(client.t, "offset", client.requireSaved(data), ids.Offset(len(log.records)))
+				log.records = append(log.records, data)
 			}
 		})
 	}
 	running.Wait()
 }
 
-func (n *testNode) requireLogs(expected [][][]byte) {
-	for log, records := range expected {
-		selected := n.selectLog(ids.LogID(log))
+func (n *testNode) requireLogs(logs []*testLog) {
+	for _, log := range logs {
+		var selected *testNode
 		require.WaitUntil(n.t, testTimeout, "the replica serves every saved record", func() bool {
-			return selected.isServing() && selected.GetReadView().Saved.Offset >= ids.Offset(len(records))
+			selected = n.selectLog(log)
+			return selected.Replica != nil && selected.isServing() && selected.GetReadView().Saved.Offset >= ids.Offset(len(log.records))
 		})
-		selected.requireLog(records...)
+		selected.requireLog(log.records...)
 		reader := n.connect(wire.ServiceRead)
-		reader.send((&wire.ReadRequest{Log: ids.LogID(log)}).AppendFrame(nil))
-		for !bytes.Contains(reader.receive(wire.TypeReadData), records[0]) { // It fails at the end of the read.
+		reader.send((&wire.ReadRequest{Log: log.id}).AppendFrame(nil))
+		for !bytes.Contains(reader.receive(wire.TypeReadData), log.records[0]) { // It fails at the end of the read.
 			continue
 		}
+		_ = reader.Close()
 	}
 }
 
@@ -131,53 +146,131 @@ func appendUntil(t *testing.T, description string, appendRound func() bool) {
 
 func TestTwoLogsReplicateSeparately(t *testing.T) {
 	nodes := startCluster(t, 1, func(*config.Node) {}, "main-1", "main-2")
-	nodes[1].stop()
-	for index, n := range nodes {
-		nodes[index] = n.restart(vfs.OS, 2, defaultIdleLogTimeout)
-	}
-	require.WaitUntil(t, testTimeout, "a node is the primary", func() bool {
-		nodes[0], nodes[1] = nodes[1], nodes[0]
-		return nodes[0].isWritable()
-	})
-	expected := make([][][]byte, 2)
+	logs := nodes[0].createLogs(1)
 	appendUntil(t, "the journal is in use", func() bool {
-		nodes[0].appendToEach(expected, 100)
+		appendToEach(logs, 100, nodes...)
 		return nodes[0].hasJournaledLogs()
 	})
 	for _, n := range nodes {
-		n.requireLogs(expected)
+		n.requireLogs(logs)
 	}
 }
 
 // A released client names no log, and adopts any location with a higher epoch.
 func TestClientHearsOnlyOfTheDefaultLog(t *testing.T) {
-	n := startNode(t).restart(vfs.OS, 2, defaultIdleLogTimeout)
-	n.appendToEach(make([][][]byte, 2), 1)
+	const laterEpoch = 1000
+	n := startNode(t)
+	logs := n.createLogs(1)
+	appendToEach(logs, 1, n)
 	client := n.connect(wire.ServiceClient)
 	requireDefaultLocation := func() {
 		var location wire.Location
 		require.NoError(t, json.Unmarshal(client.receive(wire.TypeLocation), &location))
-		require.Equal(t, "whether the location is that of `default`", location.Log == ids.DefaultLog && location.Epoch < otherEpochOffset, true)
+		require.Equal(t, "whether the location is that of `default`", location.Log == ids.DefaultLog && location.Epoch < laterEpoch, true)
 	}
 	client.send((&wire.Locate{}).AppendFrame(nil))
 	requireDefaultLocation()
 
-	client.send((&wire.Locate{MinTerm: otherEpochOffset}).AppendFrame(nil))
-	other := n.selectLog(1)
+	client.send((&wire.Locate{MinTerm: laterEpoch}).AppendFrame(nil))
+	other := n.selectLog(logs[1])
 	next := *other.GetConfiguration()
-	next.Epoch, next.Term = next.Epoch+1, ids.Term(next.Epoch+1)
+	next.Epoch, next.Term = laterEpoch, laterEpoch
 	n.handleControl(wire.Peer{Endpoint: n.process.Witnesses[0], IsWitness: true}, &wire.Control{Announce: wire.NewAnnounce(&next)})
 	require.WaitUntil(t, testTimeout, "the other log has a new term", func() bool { return other.GetLocation().Term == next.Term })
 	requireDefaultLocation()
 }
 
-func TestEveryReplicaLearnsTheClustersRecord(t *testing.T) {
-	n := startNode(t).restart(vfs.OS, 2, defaultIdleLogTimeout)
-	n.appendToEach(make([][][]byte, 2), 1)
-	next := must(topology.Apply(n.GetConfiguration(), topology.Change{Kind: topology.KindSetPolicy, Key: "failure_timeout", Value: "9m"}))(t)
-	n.handleControl(wire.Peer{Endpoint: n.process.Witnesses[0], IsWitness: true}, &wire.Control{Announce: wire.NewAnnounce(next)})
-	require.WaitUntil(t, testTimeout, "the other replica has the record", func() bool {
-		return next.Equal(&n.selectLog(1).GetConfiguration().Cluster)
+// failingDisk fails every write in one directory.
+type failingDisk struct {
+	vfs.FS
+	directory atomic.Pointer[string]
+}
+
+type failingFile struct {
+	vfs.File
+	disk *failingDisk
+	path string
+}
+
+func (d *failingDisk) Open(path string, mode vfs.Mode) (vfs.File, error) {
+	file, err := d.FS.Open(path, mode)
+	if err != nil {
+		return nil, err
+	}
+	return failingFile{file, d, path}, nil
+}
+
+func (f failingFile) WriteAt(data []byte, offset int64) (int, error) {
+	if directory := f.disk.directory.Load(); directory != nil && filepath.Dir(f.path) == *directory {
+		return 0, syscall.EIO
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func (n *testNode) getLogDirectory(log *testLog) string {
+	return filepath.Join(n.process.DataDirectory, "log", wal.FormatLogKey(log.id))
+}
+
+func TestLogWhoseFilesFailStopsNoOtherAndKeepsItsRecords(t *testing.T) {
+	disk := &failingDisk{FS: vfs.OS}
+	n := startNode(t).restart(disk, defaultIdleLogTimeout)
+	logs := n.createLogs(2)
+	failing := logs[2]
+	appendUntil(t, "the journal is in use", func() bool {
+		appendToEach(logs, 20, n)
+		return n.hasJournaledLogs()
+	})
+	first, client := n.selectLog(failing), n.connect(wire.ServiceClient)
+	client.log = failing.id
+	disk.directory.Store(new(n.getLogDirectory(failing)))
+	for data := []byte("journaled"); ; failing.records = append(failing.records, data) {
+		client.send(client.encodeAppend(data))
+		if must(wire.ParseAppendResult(client.receive(wire.TypeAppendResult)))(t).Code != wire.CodeOK {
+			break
+		}
+	}
+	require.WaitUntil(t, testTimeout, "the status and the refusal name the cause", func() bool {
+		failures := n.GetStatus().FailedReplicas
+		return len(failures) == 1 && failures[0].Name == failing.name && strings.Contains(failures[0].Reason, syscall.EIO.Error()) &&
+			strings.Contains(n.newAbsenceError(failing.id).Message, syscall.EIO.Error())
+	})
+	require.ErrorIs(t, context.Cause(first.GetLifetime()), errReplicaStopped)
+	appendToEach(logs[:2], 100, n)
+
+	disk.directory.Store(nil)
+	second := waitForPrimary(failing, n)
+	require.Equal(t, "the replica of the name", n.FindReplicaByName(failing.name) == second.Replica, true)
+	require.Equal(t, "the saved records", second.readLog()[:len(failing.records)], failing.records)
+	n.requireLogs(logs[:2])
+}
+
+func TestDeletedLogsLeaveNoFileGoroutineOrReplica(t *testing.T) {
+	n := startNode(t)
+	pprof.Do(t.Context(), pprof.Labels("test", t.Name()), func(context.Context) { n = n.restart(vfs.OS, defaultIdleLogTimeout) })
+	waitForPrimary(&testLog{}, n)
+	var replicas []weak.Pointer[Replica]
+	for range 2 { // The names are used again.
+		logs := n.createLogs(40)[1:]
+		appendToEach(logs, 2, n)
+		n.requireLogs(logs)
+		var deletions []witness.Request
+		for _, log := range logs {
+			r := n.FindReplicaByName(log.name)
+			require.Equal(t, "the log of the name", r.GetLogID(), log.id)
+			replicas = append(replicas, weak.Make(r))
+			deletions = append(deletions, witness.Request{Change: topology.Change{Kind: topology.KindDeleteLog, Log: log.id}})
+			n.connect(wire.ServiceRead).send((&wire.ReadRequest{Log: log.id, Follow: true}).AppendFrame(nil))
+		}
+		n.submitChanges(deletions...)
+	}
+	pattern := filepath.Join(n.process.DataDirectory, "log", "log-")
+	require.WaitUntil(t, testTimeout, "no log has a file", func() bool {
+		return len(must(filepath.Glob(pattern+"*"))(t)) == 0 && countOpenFiles(t, pattern) == 0
+	})
+	require.WaitUntil(t, testTimeout, "the goroutines have ended", func() bool { return countGoroutines(t)-countPollers() < 25 })
+	require.WaitUntil(t, testTimeout, "no replica is reachable", func() bool {
+		runtime.GC()
+		return !slices.ContainsFunc(replicas, func(pointer weak.Pointer[Replica]) bool { return pointer.Value() != nil })
 	})
 }
 
@@ -192,7 +285,9 @@ func (h *Host) hasJournaledLogs() bool {
 }
 
 func TestTwoLogsSurviveAPowerLossInOneJournal(t *testing.T) {
-	n, memory, expected := startNode(t), vfs.NewMemory(1), make([][][]byte, 2)
+	n, memory := startNode(t), vfs.NewMemory(1)
+	logs := n.createLogs(1)
+	waitForPrimary(logs[1], n)
 	n.stop()
 	require.NoError(t, filepath.WalkDir(n.process.DataDirectory, func(path string, entry os.DirEntry, err error) error {
 		if require.NoError(t, err); entry.IsDir() {
@@ -202,17 +297,17 @@ func TestTwoLogsSurviveAPowerLossInOneJournal(t *testing.T) {
 	}))
 	for seed := range uint64(3) {
 		// A timeout of 0 suspends each log whenever its segments have all of it.
-		n = n.restart(memory, 2, time.Duration(seed)*time.Minute)
+		n = n.restart(memory, time.Duration(seed)*time.Minute)
 		var image *vfs.Memory
 		appendUntil(t, "the image has both logs in the journal", func() bool {
-			n.appendToEach(expected, 50)
+			appendToEach(logs, 50, n)
 			image = memory.Clone(seed)
 			return n.hasJournaledLogs()
 		})
 		image.Crash()
 		memory = image
 	}
-	n.restart(memory, 0, time.Minute).requireLogs(expected)
+	n.restart(memory, time.Minute).requireLogs(logs)
 }
 
 func countOpenFiles(t *testing.T, directory string) (fileCount int) {
@@ -255,10 +350,11 @@ func hasTimer(root reflect.Type, visited map[reflect.Type]bool) (isFound bool) {
 
 func TestIdleReplicaHasNoGoroutineTimerOrOpenFile(t *testing.T) {
 	const logCount = 100
-	n, expected := startNode(t), make([][][]byte, logCount)
-	pprof.Do(t.Context(), pprof.Labels("test", t.Name()), func(context.Context) { n = n.restart(vfs.OS, logCount, time.Second) })
+	n := startNode(t)
+	logs := n.createLogs(logCount)
+	pprof.Do(t.Context(), pprof.Labels("test", t.Name()), func(context.Context) { n = n.restart(vfs.OS, time.Second) })
 	for range 2 {
-		n.appendToEach(expected, 2)
+		appendToEach(logs, 2, n)
 		require.WaitUntil(t, testTimeout, "no log has an open file", func() bool {
 			directory := filepath.Join(n.process.DataDirectory, "log")
 			return countOpenFiles(t, directory) == countOpenFiles(t, filepath.Join(directory, "journal"))
@@ -269,7 +365,7 @@ func TestIdleReplicaHasNoGoroutineTimerOrOpenFile(t *testing.T) {
 			return count > 0 && count < logCount/4
 		})
 	}
-	n.requireLogs(expected)
+	n.requireLogs(logs)
 	require.Equal(t, "whether a Host has a timer", hasTimer(reflect.TypeFor[Host](), map[reflect.Type]bool{}), true)
 	shared := map[reflect.Type]bool{reflect.TypeFor[Host](): true, reflect.TypeFor[reads.Limits](): true}
 	require.Equal(t, "whether a Replica has a timer", hasTimer(reflect.TypeFor[Replica](), shared), false)

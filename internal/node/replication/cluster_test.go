@@ -77,6 +77,7 @@ func TestOnlyAnEpochOfTheLogEndsAProposal(t *testing.T) {
 	cluster := f.view.Cluster
 	cluster.ClusterEpoch, cluster.FailureTimeout = 900, time.Minute
 	f.HandleCluster(&cluster)
+	f.SetExclusion(f.now, "") // The host repeats this with each record of the cluster.
 	f.answerPoll(new(f.view))
 	require.Equal(t, "failure_timeout in the location", f.GetLocation().FailureTimeout, time.Minute)
 	require.Equal(t, "whether writes wait for the candidate after a cluster epoch", isAwaited(), true)
