@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -11,9 +13,10 @@ import (
 
 // barrier is an entry that the leader proposed for one restarted witness.
 type barrier struct {
-	nonce     wire.Nonce
-	committed bool
-	sentAt    time.Time
+	nonce      wire.Nonce
+	committed  bool
+	isEncoding bool
+	sentAt     time.Time
 }
 
 // handleRestartQuery reports this witness's disk, whether or not it is itself
@@ -103,7 +106,13 @@ func (c *Core) confirmBarrier(nonce wire.Nonce, term uint64) {
 }
 
 func (c *Core) sendAdmission(to wire.Endpoint, confirmed *barrier) {
-	confirmed.sentAt = c.now
-	granted := &image{Term: new(c.group.term), Vote: new(uint64(c.group.id)), Commit: new(c.replica.index), Snapshot: c.replica.encodeSnapshot()}
-	c.sendMessage(to, message{Admission: &admission{Nonce: confirmed.nonce, Image: encodeProto(granted)}})
+	if confirmed.isEncoding {
+		return
+	}
+	confirmed.isEncoding = true
+	granted := &image{Term: new(c.group.term), Vote: new(uint64(c.group.id)), Commit: new(c.replica.index)}
+	c.encodeInBackground(func(snapshot *raftpb.Snapshot, _ int) {
+		granted.Snapshot, confirmed.isEncoding, confirmed.sentAt = snapshot, false, c.now
+		c.sendMessage(to, message{Admission: &admission{Nonce: confirmed.nonce, Image: encodeProto(granted)}})
+	})
 }

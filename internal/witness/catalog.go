@@ -2,7 +2,6 @@ package witness
 
 import (
 	"maps"
-	"math/bits"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -22,9 +21,13 @@ type catalog struct {
 	DeletionIndex uint64        `json:"deletion_index,omitempty"`
 	// Removals holds, by node, the tombstones that it has not acknowledged.
 	Removals map[string]map[ids.LogID]wire.Removal `json:"removals,omitempty"`
+	// HistoryExcess is what the last eviction from all histories could not evict, since each keeps its latest entry of a class.
+	HistoryExcess [historyClassCount]int `json:"history_excess,omitzero"`
 
-	names   map[string]ids.LogID
-	deleted map[ids.LogID]*deletedLog
+	// historyBytes is the sum of ClassBytes over the logs other than ids.DefaultLog.
+	historyBytes [historyClassCount]int
+	names        map[string]ids.LogID
+	deleted      map[ids.LogID]*deletedLog
 	// deletedByRequest has each of DeletedLogs under the requests that created and deleted it.
 	deletedByRequest map[namedRequest]*deletedLog
 	// inventories holds, by node, the logs of which that is a member.
@@ -56,6 +59,7 @@ func (s *state) buildIndexes() {
 	s.deleted, s.deletedByRequest = map[ids.LogID]*deletedLog{}, map[namedRequest]*deletedLog{}
 	for _, log := range s.Logs {
 		s.indexLog(log.Configuration)
+		s.countHistory(log, 1)
 	}
 	for _, deleted := range s.DeletedLogs {
 		s.indexDeletedLog(deleted)
@@ -139,18 +143,15 @@ func (s *state) putLog(record *topology.Configuration, entry topology.HistoryEnt
 	}
 	s.updateRemovals(previous, record)
 	if record.IsDeleted {
+		if previous != nil {
+			s.countHistory(log, -1)
+		}
 		s.deleteLog(&deletedLog{Log: record.Log, Name: record.Name, CreationRequest: log.CreationRequest, Entry: entry})
 		return
 	}
 	log.Configuration, log.recordBytes, s.Logs[record.Log] = record, 0, log
 	s.indexLog(record)
-	log.appendHistory(entry)
-	log.evictHistory(len(s.Logs))
-	if previous == nil && bits.OnesCount(uint(len(s.Logs)-1)) == 1 { // Each log's share has halved.
-		for _, other := range s.Logs {
-			other.evictHistory(len(s.Logs))
-		}
-	}
+	s.addHistory(log, entry)
 }
 
 func (s *state) deleteLog(deleted *deletedLog) {

@@ -50,6 +50,9 @@ type CoreOptions struct {
 	Logger  *slog.Logger
 	// Send must not block or call the Core. It may lose the message.
 	Send func(wire.Endpoint, *wire.Control)
+	// RunInBackground must call work on another goroutine, and then finish like a method of the Core. It must not block.
+	// If it is nil, the Core does such work itself.
+	RunInBackground func(work func(), finish func(now time.Time) error)
 	// OnTransition, if set, is told of each transition that Raft delivers in an entry, with the records after it. It must not call the Core.
 	OnTransition func(*topology.View, topology.HistoryEntry)
 }

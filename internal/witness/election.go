@@ -45,7 +45,7 @@ func (c *Core) isInPrimarySite(id ids.WitnessID) bool {
 }
 
 func (c *Core) tickGroup() {
-	c.recordFailure(c.compactLog())
+	c.compactLog()
 	if c.isLeader() {
 		c.group.node.Tick()
 		return

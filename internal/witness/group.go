@@ -16,11 +16,6 @@ import (
 )
 
 const (
-	// Between two snapshots are at least minSnapshotEntries entries, or minSnapshotBytes.
-	minSnapshotEntries = 512
-	minSnapshotBytes   = 16 << 20
-	// retainedEntries stay in memory after a snapshot, for followers that lag.
-	retainedEntries = 64
 	// maxAppendBytes keeps Raft's appends below the size from which the mesh sends one message at a time.
 	maxAppendBytes = 64 << 10
 )
@@ -38,7 +33,8 @@ type group struct {
 	election      electionTimer
 	snapshotIndex uint64
 	// entryBytes is the size of the entries that were applied since then.
-	entryBytes int
+	entryBytes   int
+	isCompacting bool
 	// leaderSeenAt is the last tick with a leader, or else when this witness joined.
 	leaderSeenAt  time.Time
 	pendingVoters *pendingVoters
@@ -308,23 +304,4 @@ func (c *Core) reportTransitions(transitions []transition) {
 	if len(transitions) > maxLineCount {
 		c.logger.Info("committed configurations of further logs", "log_count", len(transitions)-maxLineCount)
 	}
-}
-
-// compactLog takes a snapshot if one is due. The interval grows with the state, so the cost for each entry stays constant.
-// A snapshot delays every other event, so it waits during a failover, unless the Raft log has grown far beyond that interval.
-func (c *Core) compactLog() error {
-	index, dueBytes := c.replica.index, c.replica.snapshotBytes/2
-	entryCount := index - c.group.snapshotIndex
-	isDue := func(factor int) bool {
-		return entryCount > retainedEntries && c.group.entryBytes >= factor*dueBytes &&
-			(entryCount >= uint64(factor)*minSnapshotEntries || c.group.entryBytes >= factor*minSnapshotBytes)
-	}
-	if !isDue(1) || c.isAnyPrimarySuspected() && !isDue(4) {
-		return nil
-	}
-	c.group.entryBytes = 0
-	whole := c.replica.exportImage()
-	c.group.snapshotIndex = index
-	_, err := c.replica.log.CreateSnapshot(index, whole.Snapshot.Metadata.ConfState, whole.Snapshot.Data)
-	return errors.Join(err, c.replica.log.Compact(index-retainedEntries), c.storage.replaceImage(whole))
 }

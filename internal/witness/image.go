@@ -60,12 +60,14 @@ func (r *replica) getLastEntryID() (term, index uint64) {
 	return term, index
 }
 
-func (r *replica) listUnappliedEntries() []*raftpb.Entry {
+func (r *replica) listUnappliedEntries() []*raftpb.Entry { return r.listEntriesAfter(r.index) }
+
+func (r *replica) listEntriesAfter(index uint64) []*raftpb.Entry {
 	_, lastIndex := r.getLastEntryID()
-	if lastIndex == r.index {
+	if lastIndex == index {
 		return nil
 	}
-	entries, _ := r.log.Entries(r.index+1, lastIndex+1, math.MaxUint64)
+	entries, _ := r.log.Entries(index+1, lastIndex+1, math.MaxUint64)
 	return entries
 }
 

@@ -3,7 +3,6 @@ package witness
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -88,20 +87,54 @@ func (l *logState) appendHistory(entry topology.HistoryEntry) {
 	l.indexRequest(&entry)
 }
 
-// evictHistory drops the oldest entries of each class that exceeds its bound among logCount logs. The latest of each class stays.
-func (l *logState) evictHistory(logCount int) {
-	maxBytes := maxHistoryBytes
-	if l.Configuration.Log != ids.DefaultLog {
-		maxBytes = min(maxBytes, sharedHistoryBytes>>bits.Len(uint(logCount-1)))
+// addHistory appends entry to the history of log, and keeps the bounds on its class.
+func (s *state) addHistory(log *logState, entry topology.HistoryEntry) {
+	s.countHistory(log, -1)
+	log.appendHistory(entry)
+	class := classifyEntry(&entry)
+	if bound := maxHistoryBytes / historyDivisors[class]; log.ClassBytes[class] > bound {
+		log.evictClass(class, bound-bound/32) // The margin spreads the cost of the copy over many entries.
 	}
-	for class := range historyClassCount {
-		if bound := maxBytes / historyDivisors[class]; l.ClassBytes[class] > bound {
-			l.evictClass(class, bound-bound/32) // The margin spreads the cost of the copy over many entries.
+	s.countHistory(log, 1)
+	if bound := sharedHistoryBytes / historyDivisors[class]; s.historyBytes[class] > bound+s.HistoryExcess[class] {
+		target := bound - bound/8
+		s.evictLargestHistories(class, target)
+		s.HistoryExcess[class] = max(0, s.historyBytes[class]-target)
+	}
+}
+
+// countHistory adds the history of log to the totals if sign is 1, and takes it out if sign is -1.
+func (s *state) countHistory(log *logState, sign int) {
+	if log.Configuration.Log != ids.DefaultLog {
+		for class, size := range log.ClassBytes {
+			s.historyBytes[class] += sign * size
 		}
 	}
 }
 
-// evictClass also drops every entry before an evicted one of classOperator. So that class is complete from the first entry on.
+// evictLargestHistories cuts the largest histories to one size, so that a busy log evicts nothing of a quiet one.
+func (s *state) evictLargestHistories(class historyClass, totalBytes int) {
+	var sizes []int
+	for id, log := range s.Logs {
+		if id != ids.DefaultLog {
+			sizes = append(sizes, log.ClassBytes[class])
+		}
+	}
+	slices.Sort(sizes)
+	for len(sizes) > 1 && sizes[0]*len(sizes) <= totalBytes {
+		totalBytes, sizes = totalBytes-sizes[0], sizes[1:]
+	}
+	for id, log := range s.Logs {
+		if maxBytes := totalBytes / len(sizes); id != ids.DefaultLog && log.ClassBytes[class] > maxBytes {
+			s.countHistory(log, -1)
+			log.evictClass(class, maxBytes)
+			s.countHistory(log, 1)
+		}
+	}
+}
+
+// evictClass drops the oldest entries of class, but never its latest. With one of classOperator
+// it also drops all earlier entries, so that class is complete from the first entry on.
 func (l *logState) evictClass(class historyClass, maxBytes int) {
 	lastIndex := len(l.History) - 1
 	for classifyEntry(&l.History[lastIndex]) != class {

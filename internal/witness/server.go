@@ -63,6 +63,8 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 		KeySeed:   keySeed,
 		Logger:    logger,
 		Send:      s.mesh.Send,
+
+		RunInBackground: s.runInBackground,
 	}, time.Now())
 	if err != nil {
 		s.mesh.Close()
@@ -121,6 +123,14 @@ func (s *Server) runTicks() {
 			return
 		}
 	}
+}
+
+// runInBackground needs no wait at the end: work touches no file, and a closed Core runs no event.
+func (s *Server) runInBackground(work func(), finish func(now time.Time) error) {
+	go func() {
+		work()
+		_ = s.runEvent(finish)
+	}()
 }
 
 // runEvent stops the server if the event fails.

@@ -18,11 +18,10 @@ func newStateWithHistory(t testing.TB, epochCount int) *state {
 	built, err := decodeState(newCluster(t, 1, "main").hosts["w1"].core.replica.encodeSnapshot())
 	require.NoError(t, err)
 	for index := range epochCount {
-		built.getDefaultLog().appendHistory(topology.HistoryEntry{Epoch: ids.Epoch(index + 2), Summary: "removed standby east-1", Change: topology.Change{
+		built.addHistory(built.getDefaultLog(), topology.HistoryEntry{Epoch: ids.Epoch(index + 2), Summary: "removed standby east-1", Change: topology.Change{
 			Kind: topology.KindRemoveStandby, Name: "east-1", Request: ids.RequestID(fmt.Sprintf("%026d", index)), IfEpoch: ids.Epoch(index + 1),
 			Actor: "admin", Certificate: fmt.Sprintf("%032d", 1), Time: testStart, Reason: "weekly hardware rotation",
 		}})
-		built.getDefaultLog().evictHistory(1)
 	}
 	return built
 }
@@ -99,7 +98,7 @@ func TestSnapshotOfTheMostLogsFitsInAFrame(t *testing.T) {
 	}
 	snapshot := s.encodeSnapshot()
 	t.Logf("%d bytes of history, %d of JSON, %d compressed", totalBytes, s.snapshotBytes, len(snapshot.GetData()))
-	if totalBytes > sharedHistoryBytes || 2*len(snapshot.GetData()) > wire.MaxFrameBytes {
+	if totalBytes > 2*sharedHistoryBytes || 2*len(snapshot.GetData()) > wire.MaxFrameBytes {
 		t.Errorf("the histories have %d bytes, and the snapshot %d", totalBytes, len(snapshot.GetData()))
 	}
 	decoded, err := decodeState(snapshot)
@@ -110,6 +109,12 @@ func TestSnapshotOfTheMostLogsFitsInAFrame(t *testing.T) {
 func BenchmarkSnapshotOfTheMostLogs(b *testing.B) {
 	s := newFullState(b)
 	snapshot := s.encodeSnapshot()
+	b.Run("capture", func(b *testing.B) {
+		for b.Loop() {
+			_, err := s.capture()
+			require.NoError(b, err)
+		}
+	})
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
 			s.encodeSnapshot()
