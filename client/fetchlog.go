@@ -58,6 +58,9 @@ func (c *cluster) fetchLog(ctx context.Context, log *boundLog, server Endpoint, 
 	if err := json.Unmarshal(body, configuration); err != nil {
 		return nil, err
 	}
+	if configuration.IsDeleted {
+		return nil, ErrUnknownLog
+	}
 	if configuration.GetName() != log.GetLogName() || len(configuration.Members) == 0 {
 		return nil, fmt.Errorf("the answer is a record of log %q with %d members, expected log %q",
 			configuration.GetName(), len(configuration.Members), log.GetLogName())

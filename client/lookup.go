@@ -141,6 +141,8 @@ func (c *cluster) lookUpLog(log *boundLog) (isFinal bool, err error) {
 		return false, nil
 	case search.isConfirmed:
 		return true, wire.NewError(wire.CodeUnknownLog, "the cluster has no log named %q; `epochlog log list` shows its logs", log.GetLogName())
+	case errors.Is(search.witnessErr, ErrForbidden):
+		return true, search.witnessErr
 	case 2*search.rejectionCount > search.requestCount:
 		return true, search.rejection
 	}
@@ -220,9 +222,10 @@ func (s *logSearch) applyAnswer(answer logAnswer) {
 		if s.newest == nil || cmp.Or(found.CreatedAt.Compare(s.newest.CreatedAt), cmp.Compare(found.Epoch, s.newest.Epoch)) > 0 {
 			s.newest = found
 		}
-	case isRejection(answer.err):
-		s.rejectionCount, s.rejection = s.rejectionCount+1, fmt.Errorf("%s: %w", answer.server, answer.err)
 	case answer.isLinearizable:
 		s.witnessErr = fmt.Errorf("witness %s: %w", answer.server, describeEOF(answer.err))
+	}
+	if isRejection(answer.err) {
+		s.rejectionCount, s.rejection = s.rejectionCount+1, fmt.Errorf("%s: %w", answer.server, answer.err)
 	}
 }

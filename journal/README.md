@@ -72,6 +72,7 @@ has the current figures.
 | [failover-time](failover-time.md) | Where does a change of primary spend its time? |
 | [client-failover](client-failover.md) | How do 3,000 clients follow a failover? |
 | [client-session](client-session.md) | How does a shared client keep one writer, and its rate with a full buffer? |
+| [client-handles](client-handles.md) | How do thousands of logs share a client's connections, and how does a name find its log? |
 | [http-appends](http-appends.md) | How is a retry made safe without a client library? |
 | [http-overload](http-overload.md) | How does HTTP degrade under overload? |
 | **PostgreSQL** | |

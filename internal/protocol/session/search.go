@@ -53,10 +53,10 @@ type search struct {
 type failure struct {
 	err         error
 	isRejection bool
-	// isNonMember is true if the node had no replica, and the view listed none there.
-	isNonMember bool
-	redialDelay time.Duration
-	redialTime  time.Time
+	// lacksLog is true if the node had no replica, and isNonMember if the view listed none there either.
+	lacksLog, isNonMember bool
+	redialDelay           time.Duration
+	redialTime            time.Time
 }
 
 // getStallTimeout returns how long the primary may make no progress before the
@@ -72,13 +72,15 @@ func (s *Session) recordFailure(name string, now time.Time, err error, isRejecti
 	if s.search.failures == nil {
 		s.search.failures = make(map[string]failure)
 	}
-	policy, isNonMember := redialBackoff, HasCode(err, wire.CodeNoReplica) && !s.cluster.GetView().HasMember(name)
+	policy, lacksLog := redialBackoff, HasCode(err, wire.CodeNoReplica)
+	isNonMember := lacksLog && !s.cluster.GetView().HasMember(name)
 	if isNonMember {
 		policy = nonMemberBackoff
 	}
 	delay := policy.GetNextDelay(s.search.failures[name].redialDelay)
 	s.search.failures[name] = failure{
-		err: err, isRejection: isRejection, isNonMember: isNonMember, redialDelay: delay, redialTime: now.Add(s.addJitter(delay)),
+		err: err, isRejection: isRejection, lacksLog: lacksLog, isNonMember: isNonMember,
+		redialDelay: delay, redialTime: now.Add(s.addJitter(delay)),
 	}
 	if !isNonMember || s.search.lastErr == nil { // The failure of a member explains the delay better.
 		s.search.lastErr = err
@@ -182,12 +184,14 @@ func (s *Session) checkExhaustion(now time.Time) {
 	view, search := s.cluster.GetView(), &s.search
 	var rejection, certificateRejection error
 	var failedCount, rejectionCount int
+	// A node that lacks the log has accepted the Session, so only the rejection of a member says anything then.
+	isAccepted := slices.ContainsFunc(view.Candidates, func(candidate wire.Endpoint) bool { return search.failures[candidate.Name].lacksLog })
 	for _, candidate := range view.Candidates {
 		failed, hasFailed := search.failures[candidate.Name]
 		if hasFailed {
 			failedCount++
 		}
-		if !failed.isRejection {
+		if !failed.isRejection || isAccepted && !view.HasMember(candidate.Name) {
 			continue
 		}
 		if rejectionCount++; errors.As(failed.err, new(NodeCertificateError)) {
