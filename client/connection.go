@@ -175,7 +175,7 @@ func (l *link) handleFrame(frameType wire.Type, body []byte, refusal error) erro
 	s := l.client.session
 	switch frameType { //nolint:exhaustive // A client connection carries no other type.
 	case wire.TypeError:
-		return s.HandleBounds(l.Link, Bounds{}, refusal)
+		return s.HandleBounds(l.Link, Bounds{}, l.client.log.adaptRefusal(refusal))
 	case wire.TypeAppendResult:
 		result, err := wire.ParseAppendResult(body)
 		if err == nil {

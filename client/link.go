@@ -120,5 +120,8 @@ func (l *link) handleResult(result wire.AppendResult) {
 		l.unansweredBytes -= l.unanswered[index].payloadBytes
 		l.unanswered = slices.Delete(l.unanswered, index, index+1)
 	}
+	if result.Message != "" {
+		result.Message = l.client.log.addLogFlag(result.Message)
+	}
 	l.client.session.HandleResult(l.Link, result)
 }

@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 
+	"github.com/epochlog/epochlog/internal/hint"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // DefaultLog is the name of the log that every cluster has.
@@ -70,6 +73,22 @@ func (l *boundLog) isBound() bool {
 }
 
 func (l *boundLog) isDefault() bool { return l.GetLogName() == DefaultLog }
+
+// addLogFlag makes the commands that a node's message suggests act on the log.
+func (l *boundLog) addLogFlag(message string) string {
+	if l.isDefault() {
+		return message
+	}
+	return hint.AddLogFlag(message, l.GetLogName())
+}
+
+// adaptRefusal applies addLogFlag to a node's refusal that was just parsed.
+func (l *boundLog) adaptRefusal(err error) error {
+	if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
+		refusal.Message = l.addLogFlag(refusal.Message)
+	}
+	return err
+}
 
 // getPath returns the HTTP path of one of the log's resources. Released witnesses have only the short form.
 func (l *boundLog) getPath(resource string) string {

@@ -173,7 +173,7 @@ func (r *Reader) isLinearizable() bool {
 
 // recordFailure returns an error if no other node could do better.
 func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) error {
-	err = fmt.Errorf("node %s: %w", node, describeEOF(err))
+	err = fmt.Errorf("node %s: %w", node, describeEOF(r.client.log.adaptRefusal(err)))
 	if errors.Is(err, ErrLogDeleted) {
 		r.client.handleDeletion()
 		return err

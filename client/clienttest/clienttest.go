@@ -73,7 +73,7 @@ func NewCluster(t testing.TB) *Cluster {
 	for _, member := range description.Nodes {
 		c.StartNode(member.Name)
 	}
-	c.waitForStatus(devcluster.FindHealthProblem)
+	c.waitForStatus(client.DefaultLog, devcluster.FindHealthProblem)
 	return c
 }
 
@@ -90,10 +90,36 @@ func (c *Cluster) NewClient() *client.Client {
 	return created
 }
 
-// GetPrimary waits until the cluster is writable, and returns the primary's name.
+// CreateLogs creates logs for [client.Client.Log], and waits until they are writable.
+func (c *Cluster) CreateLogs(names ...string) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	response, err := c.admin.CreateLogs(ctx, admin.CreateLogsRequest{Names: names})
+	c.check(err)
+	_, err = c.admin.WaitUntilLogsAreWritable(ctx, response.Logs, nil)
+	c.check(err)
+}
+
+// DeleteLog deletes a log. Its handles fail with [client.ErrLogDeleted] once the nodes have heard of that.
+func (c *Cluster) DeleteLog(name string) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	_, err := c.admin.ForLog(name).Submit(ctx, topology.Change{Kind: topology.KindDeleteLog})
+	c.check(err)
+}
+
+// GetPrimary is GetLogPrimary for the log `default`.
 func (c *Cluster) GetPrimary() string {
 	c.t.Helper()
-	return c.waitForStatus(devcluster.FindWriteProblem).Primary
+	return c.GetLogPrimary(client.DefaultLog)
+}
+
+// GetLogPrimary waits until the log is writable, and returns its primary's name.
+func (c *Cluster) GetLogPrimary(name string) string {
+	c.t.Helper()
+	return c.waitForStatus(name, devcluster.FindWriteProblem).Primary
 }
 
 // StopNode stops a running node and keeps its data.
@@ -140,11 +166,11 @@ func openServer(process *config.Process, logger *slog.Logger) (serve func(contex
 	}, err
 }
 
-func (c *Cluster) waitForStatus(findProblem func(*admin.Status) error) *admin.Status {
+func (c *Cluster) waitForStatus(logName string, findProblem func(*admin.Status) error) *admin.Status {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
-	status, err := devcluster.WaitForStatus(ctx, c.admin, findProblem)
+	status, err := devcluster.WaitForStatus(ctx, c.admin.ForLog(logName), findProblem)
 	c.check(err)
 	return status
 }

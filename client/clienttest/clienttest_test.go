@@ -41,3 +41,19 @@ func TestClusterFailsOverRefusesAndRecovers(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestNamedLogFailsOverAndIsDeleted(t *testing.T) {
+	cluster := clienttest.NewCluster(t)
+	cluster.CreateLogs("orders", "audit")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c := cluster.NewClient()
+	cluster.StopNode(cluster.GetLogPrimary("orders"))
+	if _, err := c.Log("orders").AppendAt(ctx, 0, []byte("record")); err != nil {
+		t.Fatal(err)
+	}
+	cluster.DeleteLog("audit")
+	if _, err := c.Log("audit").Append(ctx, []byte("record")); !errors.Is(err, client.ErrUnknownLog) {
+		t.Fatalf("the error for a deleted log's name is %v, expected ErrUnknownLog", err)
+	}
+}
