@@ -30,7 +30,7 @@ func newLogListCommand() *cobra.Command {
 then says that the list may be out of date. WRITES is what the primary reports;
 'status --log NAME' also makes the primary confirm its term.
 
-REPLICAS names the synchronous standbys first. "!" follows a replica that serves no reads.`,
+STANDBYS names the synchronous ones first. "!" follows one that serves no reads.`,
 		Example: "  epochlog log list --log 'lab-*' --json",
 		Args:    cobra.NoArgs,
 	}
@@ -58,13 +58,17 @@ func warnOfIncompleteList(command *cobra.Command, list *admin.LogList) {
 }
 
 func writeLogList(output io.Writer, list *admin.LogList) {
-	rows := [][]string{{"LOG", "WRITES", "PRIMARY", "EPOCH", "SAVED OFFSET", "SIZE", "PLACEMENT", "REPLICAS"}}
+	rows := [][]string{{"LOG", "WRITES", "PRIMARY", "EPOCH", "SAVED OFFSET", "SIZE", "PLACEMENT", "STANDBYS"}}
 	var findings []admin.Finding
 	for _, log := range list.Logs {
 		writes, placement := "accepted", log.Placement
 		if !log.Writable {
 			writes = "NOT ACCEPTED"
 			findings = append(findings, admin.Finding{Severity: admin.SeverityCritical, Message: log.Name + ": " + log.Reason, Command: log.Command})
+		}
+		for _, node := range slices.Sorted(maps.Keys(log.Failures)) {
+			message := fmt.Sprintf("the replica of %s on %s has failed: %s", log.Name, node, log.Failures[node])
+			findings = append(findings, admin.Finding{Severity: admin.SeverityWarning, Message: message})
 		}
 		if log.IsMoveBlocked {
 			findings = append(findings, admin.Finding{Severity: admin.SeverityWarning, Message: log.Name + " cannot get its placement: " + log.Move})

@@ -100,7 +100,7 @@ func writeCreations(output io.Writer, response *admin.CreateLogsResponse) {
 		created = "would be created"
 		fmt.Fprintln(output, "Dry run, nothing changed.")
 	}
-	rows := [][]string{{"LOG", "RESULT", "PRIMARY", "REPLICAS"}}
+	rows := [][]string{{"LOG", "RESULT", "PRIMARY", "STANDBYS"}}
 	var warnings []string
 	namesByWarning := map[string][]string{}
 	for _, log := range response.Logs {

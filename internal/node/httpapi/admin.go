@@ -186,9 +186,14 @@ func (a *clusterAPI) handleGetProcessLogs(writer http.ResponseWriter, request *h
 	if err != nil {
 		return err
 	}
+	// The header goes first, so that the client can tell a process with thousands of logs from a frozen one.
+	writer.Header().Set("Content-Type", mediaTypeJSON)
+	sender := responseSender{writer}
+	_ = sender.Send(nil) // A failure to write cannot be reported.
 	report := &admin.ProcessLogs{Name: a.name, Logs: []admin.LogReport{}}
 	a.logs.describeLogs(pattern, report)
-	return writeJSON(writer, report)
+	_ = sender.Send(encodeLine(report))
+	return nil
 }
 
 func (a *clusterAPI) handleListLogs(writer http.ResponseWriter, request *http.Request) error {

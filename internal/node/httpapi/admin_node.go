@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -21,6 +23,9 @@ import (
 // confirmationTimeout leaves a primary that cannot confirm its term time to say
 // so within admin.DefaultReplyTimeout.
 const confirmationTimeout = 500 * time.Millisecond
+
+// maxConcurrentStatuses is how many replicas one round of the committer describes. One in each round would take seconds on a busy node.
+const maxConcurrentStatuses = 256
 
 // sumLogEnds grows whenever a log on this node's disk does.
 func (a *hostAPI) sumLogEnds() (sum ids.Position) {
@@ -43,6 +48,7 @@ func (a *hostAPI) findConfiguration(_ context.Context, selector logSelector, isL
 func (a *hostAPI) describeSelf(ctx context.Context, selector logSelector, status *admin.ProcessStatus) {
 	node := findReplica(a.host, selector)
 	if node == nil {
+		status.ReplicaFailure = findReplicaFailure(a.host, selector)
 		return
 	}
 	status.Node, status.Receivers = new(node.GetStatus()), node.ListReceivers()
@@ -59,11 +65,22 @@ func (a *hostAPI) describeSelf(ctx context.Context, selector logSelector, status
 }
 
 func (a *hostAPI) describeLogs(pattern string, report *admin.ProcessLogs) {
-	for _, node := range a.host.ListReplicas() {
-		if configuration := node.GetConfiguration(); configuration != nil && topology.MatchLogPattern(pattern, configuration.GetName()) {
-			report.Logs = append(report.Logs, admin.NewReplicaLogReport(configuration, node.GetStatus()))
-		}
+	report.Failures = a.host.ListFailedReplicas()
+	nodes := slices.DeleteFunc(a.host.ListReplicas(), func(node Node) bool {
+		configuration := node.GetConfiguration()
+		return configuration == nil || !topology.MatchLogPattern(pattern, configuration.GetName())
+	})
+	report.Logs = make([]admin.LogReport, len(nodes))
+	var queries errgroup.Group
+	queries.SetLimit(maxConcurrentStatuses)
+	for index, node := range nodes {
+		queries.Go(func() error {
+			status := node.GetStatus() // The configuration is read second, so that it has the term of the status.
+			report.Logs[index] = admin.NewReplicaLogReport(node.GetConfiguration(), status)
+			return nil
+		})
 	}
+	_ = queries.Wait() // No query fails.
 }
 
 // referToWitnesses does not forward the request, because a witness records the

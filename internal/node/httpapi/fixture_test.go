@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -31,9 +30,6 @@ import (
 // fakeNode records appends, and answers with the functions that a test sets.
 type fakeNode struct {
 	Node
-	log ids.LogID
-	// others holds the host's further replicas, by name.
-	others      map[string]*fakeNode
 	credentials *pki.Credentials
 	status      wire.NodeStatus
 	location    wire.Location
@@ -50,13 +46,14 @@ func (n *fakeNode) FindReplicaByName(name string) *fakeNode {
 	if name == topology.DefaultLogName {
 		return n
 	}
-	return n.others[name]
+	return nil
 }
 
 func (n *fakeNode) ListReplicas() []*fakeNode {
-	return append(slices.Collect(maps.Values(n.others)), n)
+	return []*fakeNode{n}
 }
-func (n *fakeNode) GetLogID() ids.LogID { return n.log }
+func (n *fakeNode) ListFailedReplicas() []wire.ReplicaFailure { return nil }
+func (n *fakeNode) GetLogID() ids.LogID                       { return ids.DefaultLog }
 
 func (n *fakeNode) Append(ctx context.Context, message wire.Append) wire.AppendResult {
 	if n.onAppend != nil {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -124,24 +125,30 @@ func newUnknownLogError(cause error, wasDeleted bool) *Error {
 	return failure
 }
 
-// referToReplicas returns the refusal of a node that has no replica of the log. It has the form of a standby's refusal of an append.
-func referToReplicas(ctx context.Context, cluster *clusterAPI, selector logSelector) error {
-	configuration, err := cluster.bindClient(selector).LocateLog(ctx)
+// referToReplicas returns the refusal of a node that has no open replica of the log. It has the form of a standby's refusal of an append.
+func (a *hostAPI) referToReplicas(ctx context.Context, selector logSelector) error {
+	configuration, err := a.cluster.bindClient(selector).LocateLog(ctx)
 	if err != nil {
 		return convertLookupError(err)
 	}
-	if configuration.FindMemberByName(cluster.name) != nil {
-		return wire.NewError(wire.CodeUnavailable, "the replica of the log %q on %s is not open", selector.name, cluster.name)
-	}
-	failure := newError(wire.CodeNotPrimary, "")
-	failure.Replicas = admin.ListNodeEndpoints(configuration)
-	names := make([]string, len(failure.Replicas))
-	for index, member := range configuration.Members {
-		names[index] = member.Name
+	failure := newError(wire.CodeNotPrimary, fmt.Sprintf("%s has no open replica of the log %q", a.process.Name, selector.name))
+	var names []string
+	for _, member := range configuration.Members {
+		if member.Name == a.process.Name {
+			continue
+		}
+		endpoint := wire.Endpoint{Name: member.Name, Address: member.Address}
+		failure.Replicas, names = append(failure.Replicas, endpoint), append(names, member.Name)
 		if configuration.Term > 0 && member.ID == configuration.Primary().Member {
-			failure.Primary = &failure.Replicas[index]
+			failure.Primary = &endpoint
 		}
 	}
-	failure.Message = cluster.name + " has no replica of the log " + strconv.Quote(selector.name) + ", which is on " + strings.Join(names, ", ")
+	selector.id = &configuration.Log
+	if reason := findReplicaFailure(a.host, selector); reason != "" {
+		failure.Message += " (" + reason + ")"
+	}
+	if len(names) > 0 {
+		failure.Message += "; it is on " + strings.Join(names, ", ")
+	}
 	return failure
 }

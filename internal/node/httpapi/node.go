@@ -40,6 +40,7 @@ type Host[Replica any] interface {
 	// FindReplicaByName returns the zero value if there is no open replica.
 	FindReplicaByName(name string) Replica
 	ListReplicas() []Replica
+	ListFailedReplicas() []wire.ReplicaFailure
 }
 
 type comparableNode interface {
@@ -48,17 +49,17 @@ type comparableNode interface {
 }
 
 // hostAdapter is a Host without its type of replica.
-type hostAdapter[Replica comparableNode] struct{ host Host[Replica] }
+type hostAdapter[Replica comparableNode] struct{ Host[Replica] }
 
 func (h hostAdapter[Replica]) FindReplicaByName(name string) Node {
-	if replica := h.host.FindReplicaByName(name); replica != *new(Replica) {
+	if replica := h.Host.FindReplicaByName(name); replica != *new(Replica) {
 		return replica
 	}
 	return nil
 }
 
 func (h hostAdapter[Replica]) ListReplicas() (nodes []Node) {
-	for _, replica := range h.host.ListReplicas() {
+	for _, replica := range h.Host.ListReplicas() {
 		nodes = append(nodes, replica)
 	}
 	return nodes
@@ -70,6 +71,16 @@ func findReplica(host Host[Node], selector logSelector) Node {
 		return node
 	}
 	return nil
+}
+
+// findReplicaFailure returns why host cannot run its replica of the selected log, or "".
+func findReplicaFailure(host Host[Node], selector logSelector) string {
+	for _, failure := range host.ListFailedReplicas() {
+		if selector.id == nil && failure.Name == selector.name || selector.id != nil && failure.Log == *selector.id {
+			return failure.Reason
+		}
+	}
+	return ""
 }
 
 // hostAPI holds what the logs of a data node share.
@@ -119,7 +130,7 @@ func (a *hostAPI) withReplica(handle func(*nodeAPI, http.ResponseWriter, *http.R
 	return func(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 		node := findReplica(a.host, selector)
 		if node == nil {
-			return referToReplicas(request.Context(), a.cluster, selector)
+			return a.referToReplicas(request.Context(), selector)
 		}
 		setLogIDHeader(writer, node.GetLogID())
 		return handle(&nodeAPI{hostAPI: a, node: node, logName: selector.name}, writer, request)

@@ -743,6 +743,7 @@ components:
         retiring: {type: array, items: {type: string}}
         needs_resync: {type: array, items: {type: string}}
         unreadable: {type: array, items: {type: string}}
+        failures: {type: object, additionalProperties: {type: string}, description: "Why a replica is closed, by the name of its node."}
         placement: {type: string}
         home_site: {type: string}
         move: {type: string, description: The next step toward the placement. It is absent once the log has that.}

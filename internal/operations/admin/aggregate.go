@@ -13,7 +13,13 @@ import (
 	"github.com/epochlog/epochlog/internal/witness"
 )
 
-const noReplicaProblem = "it has no open replica of the log"
+// describeMissingReplica explains why a node that answers has no status of a log. failure may be empty.
+func describeMissingReplica(failure string) string {
+	if failure == "" {
+		return "it has no open replica of the log"
+	}
+	return "its replica has failed: " + failure
+}
 
 // processReply is the result of one status request.
 type processReply struct {
@@ -34,10 +40,18 @@ func (r replySet) findProcess(name, address string) (process *ProcessStatus, pro
 	case reply.err != nil:
 		return nil, reply.err.Error()
 	case reply.process.Node == nil && reply.process.Witness == nil:
-		return nil, noReplicaProblem
+		return nil, describeMissingReplica(reply.process.ReplicaFailure)
 	default:
 		return reply.process, ""
 	}
+}
+
+// findReplicaFailure returns why the node of member, which has answered, cannot run its replica. It returns "" otherwise.
+func (r replySet) findReplicaFailure(member *MemberStatus) string {
+	if reply := r[wire.Endpoint{Name: member.Name, Address: member.Address}]; reply.process != nil {
+		return reply.process.ReplicaFailure
+	}
+	return ""
 }
 
 // buildStatus aggregates replies under configuration, the newest one known.

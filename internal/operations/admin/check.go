@@ -79,7 +79,11 @@ func MergeCheckReports(names []string, reports []CheckReport) CheckReport {
 		}
 	}
 	for index, finding := range findings {
-		findings[index].Message = FormatLogNames(namesByFinding[finding]) + ": " + finding.Message
+		subject := FormatLogNames(namesByFinding[finding])
+		if len(namesByFinding[finding]) == len(names) && len(names) > 1 {
+			subject = fmt.Sprintf("all %d logs", len(names))
+		}
+		findings[index].Message = subject + ": " + finding.Message
 	}
 	return gradeFindings(findings, "writes are accepted by "+describeLogs(names))
 }
@@ -96,7 +100,7 @@ func gradeFindings(findings []Finding, healthySummary string) CheckReport {
 // checkPlacement concerns the logs whose placement an operator chose, and leaves a single copy to CheckCopyCount.
 func (l *findingList) checkPlacement(configuration *topology.View) {
 	if weakness := placement.FindWeakness(configuration); weakness != "" && configuration.Log != ids.DefaultLog && configuration.Policy.SyncStandbys > 0 {
-		l.add(SeverityWarning, "weak_placement", "epochlog log place "+configuration.Name+" --replicas SITE=COUNT", "%s", weakness)
+		l.add(SeverityWarning, "weak_placement", suggestReplica(configuration, "SITE"), "%s", weakness)
 	}
 }
 

@@ -212,6 +212,10 @@ func (c *Client) callProcess(ctx context.Context, timeout time.Duration, endpoin
 	response, err := c.http.Do(request)
 	if err == nil {
 		defer func() { _ = response.Body.Close() }()
+		if _, isList := result.(*ProcessLogs); isList { // Its header shows that the process runs, and precedes the work.
+			timeout = max(timeout, requestTimeout)
+			timer.Reset(timeout)
+		}
 		if err = c.checkServer(ctx, response, endpoint); err == nil {
 			err = decodeResponse(response, result)
 		}

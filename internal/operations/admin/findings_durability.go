@@ -31,7 +31,7 @@ func CheckCopyCount(configuration *topology.View) []Finding {
 	if configuration.Policy.SyncStandbys == 0 {
 		command := "epochlog policy set sync_standbys 1"
 		if len(configuration.Members) == 1 {
-			command = "epochlog standby add NAME --site SITE --address HOST:PORT"
+			command = suggestReplica(configuration, "SITE")
 		}
 		findings.add(SeverityWarning, "single_copy", command,
 			"sync_standbys is 0, so no failover is possible, and the loss of the primary's disk loses saved records")

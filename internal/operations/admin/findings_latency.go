@@ -142,7 +142,7 @@ func (l *findingList) diagnoseOutlier(status *Status, found *Bottleneck, outlier
 		l.add(SeverityWarning, "slow_standby", suggestSwitchover(status, outliers),
 			"%s %s; replacing it gains nothing while the primary is slow too", standby, effect)
 	default:
-		l.add(SeverityWarning, "slow_standby", "epochlog standby add NAME --site "+primary.Site+" --address HOST:PORT",
+		l.add(SeverityWarning, "slow_standby", suggestReplica(status.Configuration, primary.Site),
 			"%s %s, and no faster standby has replaced it; repair it, or add one", standby, effect)
 	}
 }

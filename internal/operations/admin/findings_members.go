@@ -17,6 +17,9 @@ func (l *findingList) diagnoseMembers(status *Status) {
 	throttled := map[wire.Throttle][]*MemberStatus{}
 	for index := range status.Members {
 		switch member := &status.Members[index]; {
+		case status.replies.findReplicaFailure(member) != "": // Its node serves the other logs, so that need not be removed.
+			l.add(gradeHold(member), "replica_failed", "", "the replica on %s has failed%s; the node tries again by itself, so remove the cause: %s",
+				member.Name, describeHold(member), status.replies.findReplicaFailure(member))
 		case member.Role == topology.RolePrimary:
 		case member.Connected && member.RejoinObstacle != "":
 			l.add(SeverityWarning, "needs_resync", "epochlog standby resync "+member.Name,

@@ -1,6 +1,19 @@
 package admin
 
-import "github.com/epochlog/epochlog/internal/hint"
+import (
+	"fmt"
+
+	"github.com/epochlog/epochlog/internal/hint"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// suggestReplica returns the command that gives a log another replica in site. A new node gets none unless the placement needs it.
+func suggestReplica(configuration *topology.View, site string) string {
+	if configuration.GetPlacement().IsAll {
+		return fmt.Sprintf("epochlog standby add NAME --site %s --address HOST:PORT", site)
+	}
+	return fmt.Sprintf("epochlog log place %s --replicas SITE=COUNT,...", configuration.Name)
+}
 
 func addLogFlags(logName string, texts ...*string) {
 	for _, text := range texts {

@@ -26,6 +26,8 @@ type ProcessLogs struct {
 	// Witness is the status of a witness for `default`, and nil for a data node.
 	Witness *witness.Status `json:"witness,omitempty"`
 	Logs    []LogReport     `json:"logs"`
+	// Failures has the logs that a data node cannot run, which Logs lacks.
+	Failures []wire.ReplicaFailure `json:"failures,omitempty"`
 }
 
 // LogRecord is the short form of a log's configuration.
@@ -174,6 +176,8 @@ type LogSummary struct {
 	WriteBytesPerSecond *int64      `json:"write_bytes_per_second"`
 	// Unreadable names the replicas that have not answered, or serve no reads.
 	Unreadable []string `json:"unreadable,omitempty"`
+	// Failures says, by the name of its node, why a replica is closed.
+	Failures map[string]string `json:"failures,omitempty"`
 	// Reports has the replicas that have answered, by the name of their node.
 	Reports map[string]*ReplicaSummary `json:"-"`
 }
@@ -201,18 +205,11 @@ func (c *Client) listLogs(ctx context.Context, pattern string, selectEndpoints f
 	if err != nil {
 		return nil, err
 	}
-	endpoints := selectEndpoints(status)
+	endpoints, path := selectEndpoints(status), PathProcessLogs+"?pattern="+url.QueryEscape(pattern)
 	processes, failures := make([]ProcessLogs, len(endpoints)), make([]error, len(endpoints))
 	var requests sync.WaitGroup
 	for index, endpoint := range endpoints {
-		// A process that has just answered gets the time to describe thousands of logs.
-		timeout := c.ReplyTimeout
-		if process, _ := status.replies.findProcess(endpoint.Name, endpoint.Address); process != nil {
-			timeout = max(timeout, slowReplyTimeout)
-		}
-		requests.Go(func() {
-			failures[index] = c.callProcess(ctx, timeout, endpoint, PathProcessLogs+"?pattern="+url.QueryEscape(pattern), nil, &processes[index])
-		})
+		requests.Go(func() { failures[index] = c.callProcess(ctx, c.ReplyTimeout, endpoint, path, nil, &processes[index]) })
 	}
 	requests.Wait()
 	var answers []ProcessLogs
@@ -258,6 +255,13 @@ func buildLogList(processes []ProcessLogs, unreachable map[string]string) *LogLi
 			}
 		}
 	}
+	for _, process := range processes {
+		for _, failure := range process.Failures {
+			if summary := summaries[failure.Log]; summary != nil {
+				summary.addFailure(process.Name, failure.Reason)
+			}
+		}
+	}
 	for summary := range maps.Values(summaries) {
 		summary.assessReplicas(unreachable)
 		list.Logs = append(list.Logs, *summary)
@@ -281,6 +285,13 @@ func (s *LogSummary) addReport(processName string, report LogReport) {
 	s.Reports[processName] = report.Replica
 }
 
+func (s *LogSummary) addFailure(node, reason string) {
+	if s.Failures == nil {
+		s.Failures = map[string]string{}
+	}
+	s.Failures[node] = reason
+}
+
 func (s *LogSummary) assessReplicas(unreachable map[string]string) {
 	for _, name := range s.Replicas {
 		if report := s.Reports[name]; report == nil || !report.Readable {
@@ -291,7 +302,8 @@ func (s *LogSummary) assessReplicas(unreachable map[string]string) {
 	case s.Primary == "":
 		s.Reason = cmp.Or(s.Reason, "no primary has been appointed yet")
 	case primary == nil:
-		s.Reason = cmp.Or(s.Reason, fmt.Sprintf("the primary %s is unreachable (%s)", s.Primary, cmp.Or(unreachable[s.Primary], noReplicaProblem)))
+		problem := cmp.Or(unreachable[s.Primary], describeMissingReplica(s.Failures[s.Primary]))
+		s.Reason = cmp.Or(s.Reason, fmt.Sprintf("the primary %s is unreachable (%s)", s.Primary, problem))
 	case primary.LedTerm != s.Term:
 		s.Reason = cmp.Or(s.Reason, fmt.Sprintf("%s is appointed for term %d but does not lead it", s.Primary, s.Term))
 	default:

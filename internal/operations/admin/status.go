@@ -30,6 +30,8 @@ type ProcessStatus struct {
 	// there is none, if it is abandoned, or if the caller already knows its epoch.
 	Configuration *topology.View   `json:"configuration,omitempty"`
 	Node          *wire.NodeStatus `json:"node,omitempty"`
+	// ReplicaFailure, instead of Node, says why a data node cannot run its replica of the log.
+	ReplicaFailure string `json:"replica_failure,omitempty"`
 	// Receivers lists the PostgreSQL receivers that report to a node, or run in it.
 	Receivers []wire.ReceiverStatus `json:"receivers,omitempty"`
 	// Bounds is set only if the process confirmed, after the request arrived,
