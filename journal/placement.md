@@ -18,7 +18,7 @@ through failures of the witnesses' leader, without losing a last copy and withou
 | The home site, if none is given | Any site that fits the commit set and a spare best, whichever has the node with the fewest primaries. It is then stored. | The site of the primary of `default`, which leaves the other sites' nodes without primaries. |
 | `sync_eligible` and `resync` of a node | They reach its replicas through the cluster's record. A replica notes its node's ID when its hold is dropped, so one resync of the node retries each replica once. | `sync_eligible` for each log: the planner could not tell an operator's exception from a change that has yet to arrive. |
 | When does a tombstone go? | Not while its node is in the cluster, which bounds them by the nodes. | With the acknowledgement: a host can return on an old disk. |
-| Rebalance | Greedy passes within each site. Moves that take neither node past the mean go first. Sizes and counts weigh the same. | An assignment from scratch, which moves most replicas. |
+| Rebalance | Greedy passes within each site. Moves that take neither node past the mean go first. Sizes and counts weigh the same, once the mean replica has 1 GiB. Sizes come with the saved offsets, in steps of 64 MiB. | An assignment from scratch, which moves most replicas. |
 
 ## Numbers
 

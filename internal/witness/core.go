@@ -225,6 +225,7 @@ func (c *Core) runDecisions() {
 	if c.group != nil {
 		c.reactToLeader()
 		c.reactToChanges()
+		c.updateLoadBytes()
 	}
 	c.completeReads()
 	c.batchReads()
@@ -245,7 +246,7 @@ func (c *Core) reactToChanges() {
 	if c.followedState != c.replica.state {
 		changes = map[ids.LogID]*topology.Configuration{ids.DefaultLog: nil}
 		c.retargetDetector()
-		c.load = placement.NewLoad(c.replica.listConfigurations()...)
+		c.load = c.replica.captureLoad()()
 	}
 	c.followedState, c.followedView = c.replica.state, current
 	if len(changes) == 0 {

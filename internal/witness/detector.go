@@ -28,7 +28,7 @@ const reasonReplaced = "another process answers at its address"
 type detector struct {
 	hosts     map[string]*hostMonitor
 	primaries map[ids.LogID]*primaryMonitor
-	// unrecorded holds the logs whose savedOffset may be above their RecordedSaved.
+	// unrecorded holds the logs whose savedOffset may be above their RecordedSaved, or whose size may differ from their Bytes.
 	unrecorded map[ids.LogID]bool
 }
 
@@ -67,6 +67,8 @@ type primaryMonitor struct {
 
 	savedOffset ids.Offset
 	savedAt     time.Time
+	// bytes is the size of the replica, or that in the state until the primary reports one.
+	bytes int64
 }
 
 func (p *processMonitor) getUnreachableReason(timeout time.Duration) string {
@@ -147,6 +149,7 @@ func (c *Core) retargetPrimary(log ids.LogID) {
 	process := c.selectProcessMonitor(c.selectHost(getMemberEndpoint(getPrimaryMember(current))), current.Primary().Boot)
 	monitor := &primaryMonitor{
 		log: log, term: current.Term, primary: current.Primary(), process: process, since: c.now, firstCount: c.nonceCount + 1,
+		bytes: c.replica.Logs[log].Bytes,
 	}
 	d.primaries[log], process.primaries[log] = monitor, monitor
 }

@@ -15,7 +15,7 @@ import (
 const (
 	savedOffsetInterval = time.Second
 	// maxSavedOffsetsPerEntry keeps that entry within maxEntryBytes.
-	maxSavedOffsetsPerEntry = 1536
+	maxSavedOffsetsPerEntry = 1024
 	// activePeerTimeout is how recently a witness must have answered to be
 	// promoted or made leader.
 	activePeerTimeout = 300 * time.Millisecond
@@ -138,8 +138,9 @@ func (c *Core) recordSavedOffsets() {
 	}
 	var offsets []savedOffset
 	for _, log := range slices.Sorted(maps.Keys(c.detector.unrecorded)) {
-		if monitor := c.detector.primaries[log]; monitor.savedOffset > c.replica.Logs[log].RecordedSaved {
-			offsets = append(offsets, savedOffset{Log: log, Term: monitor.term, Offset: monitor.savedOffset})
+		monitor, recorded := c.detector.primaries[log], c.replica.Logs[log]
+		if monitor.savedOffset > recorded.RecordedSaved || log != ids.DefaultLog && monitor.bytes != recorded.Bytes {
+			offsets = append(offsets, savedOffset{Log: log, Term: monitor.term, Offset: monitor.savedOffset, Bytes: monitor.bytes})
 		} else {
 			delete(c.detector.unrecorded, log)
 		}

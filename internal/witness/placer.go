@@ -68,8 +68,33 @@ func (c *Core) capturePlanner() func() *placement.Planner {
 	if c.replica == nil {
 		return func() *placement.Planner { return nil }
 	}
-	cluster, hosts, records := c.getCluster(), c.listReachableHosts(), c.replica.listConfigurations()
-	return func() *placement.Planner { return placement.NewPlanner(cluster, hosts, placement.NewLoad(records...)) }
+	cluster, hosts, buildLoad := c.getCluster(), c.listReachableHosts(), c.replica.captureLoad()
+	return func() *placement.Planner { return placement.NewPlanner(cluster, hosts, buildLoad()) }
+}
+
+// captureLoad returns a function that builds the load of the logs as they are now, and may run on any goroutine.
+func (s *state) captureLoad() func() *placement.Load {
+	records := s.listConfigurations()
+	sizes := make([]int64, len(records))
+	for index, record := range records {
+		sizes[index] = s.Logs[record.Log].Bytes
+	}
+	return func() *placement.Load {
+		load := placement.NewLoad(records...)
+		for index, record := range records {
+			load.SetBytes(record.Log, sizes[index])
+		}
+		return load
+	}
+}
+
+func (c *Core) updateLoadBytes() {
+	for _, id := range c.replica.resizedLogs {
+		if log := c.replica.Logs[id]; log != nil {
+			c.load.SetBytes(id, log.Bytes)
+		}
+	}
+	c.replica.resizedLogs = nil
 }
 
 // tickPlacer costs nothing for a log that has its placement.

@@ -36,6 +36,7 @@ type savedOffset struct {
 	Log    ids.LogID  `json:"log,omitempty"`
 	Term   ids.Term   `json:"term"`
 	Offset ids.Offset `json:"offset"`
+	Bytes  int64      `json:"bytes,omitempty"`
 }
 
 // halt records that a data node knows an epoch of ids.DefaultLog that the witnesses have lost. It stops the changes of every log.
@@ -66,6 +67,8 @@ type state struct {
 
 	// index and term identify the last applied Raft entry.
 	index, term uint64
+	// resizedLogs holds the logs whose Bytes have changed since updateLoadBytes.
+	resizedLogs []ids.LogID
 	// snapshotBytes is the size of the JSON form when that was last encoded or decoded.
 	snapshotBytes int
 	// defaultView joins Cluster and the record of ids.DefaultLog. It is a new pointer exactly when that log has a new epoch.
@@ -193,6 +196,9 @@ func (s *state) recordSavedOffsets(offsets []savedOffset) {
 	for _, saved := range offsets {
 		if log := s.Logs[saved.Log]; log != nil && saved.Term == log.Configuration.Term {
 			log.RecordedSaved = max(log.RecordedSaved, saved.Offset)
+			if log.Bytes != saved.Bytes && saved.Log != ids.DefaultLog { // That log is on every node, so its size decides nothing.
+				log.Bytes, s.resizedLogs = saved.Bytes, append(s.resizedLogs, saved.Log)
+			}
 		}
 	}
 }

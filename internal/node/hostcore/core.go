@@ -191,6 +191,7 @@ func (c *Core) observeReplica(now time.Time, r *Replica) {
 	}
 	if term, offset, isPrimary := r.Node.FindLedOffset(); isPrimary {
 		c.savedOffsets.Set(s.log, term, offset)
+		c.savedOffsets.SetBytes(s.log, r.Node.GetRetainedBytes())
 	} else {
 		c.savedOffsets.Delete(s.log)
 	}

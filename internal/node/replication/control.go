@@ -88,6 +88,12 @@ func (n *Node) FindLedOffset() (term ids.Term, offset ids.Offset, isPrimary bool
 	return n.primary.term, n.saved.Offset, true
 }
 
+// GetRetainedBytes returns the size of the log, without a detached part.
+func (n *Node) GetRetainedBytes() int64 {
+	state := n.log.GetState()
+	return int64(state.End.Position - state.First.Position)
+}
+
 func (n *Node) getReport(now time.Time) topology.Report {
 	state := n.log.GetState()
 	report := topology.Report{

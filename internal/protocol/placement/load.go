@@ -13,6 +13,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
+// minBytesPerWeight keeps one small log among empty ones from weighing as much as all of those.
+const minBytesPerWeight = 1 << 30
+
 // Host is the running process of a reachable node.
 type Host struct {
 	Boot ids.BootID
@@ -78,7 +81,7 @@ func (l *Load) SetLog(configuration *topology.Configuration) {
 
 // SetBytes records the size of one replica of a log that the load has.
 func (l *Load) SetBytes(log ids.LogID, bytes int64) {
-	if next, isFound := l.logs[log]; isFound {
+	if next, isFound := l.logs[log]; isFound && next.bytes != bytes {
 		next.bytes = bytes
 		l.replaceLog(log, next)
 	}
@@ -122,12 +125,9 @@ func (l *Load) getNode(name string) *nodeLoad {
 	return l.nodes[name]
 }
 
-// computeWeight adds count and bytes, in units of the mean replica, so that both weigh the same.
+// computeWeight adds count and bytes, in units of the mean replica, so that both weigh the same once the logs are large.
 func (l *Load) computeWeight(count int, bytes int64) float64 {
-	if l.total.bytes == 0 {
-		return float64(count)
-	}
-	return float64(count) + float64(bytes)*float64(l.total.replicaCount)/float64(l.total.bytes)
+	return float64(count) + float64(bytes)/max(minBytesPerWeight, float64(l.total.bytes)/float64(max(1, l.total.replicaCount)))
 }
 
 func (l *Load) getWeight(name string) float64 {

@@ -252,7 +252,7 @@ func TestRebalanceEvensBytes(t *testing.T) {
 	sizes := map[ids.LogID]int64{}
 	for _, configuration := range m.logs {
 		if sizes[configuration.Log] = 1; configuration.FindMemberByName("main-2") != nil {
-			sizes[configuration.Log] = 1000
+			sizes[configuration.Log] = 100 << 30
 		}
 		m.load.SetBytes(configuration.Log, sizes[configuration.Log])
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// bytesTolerance is the difference between two nodes, as a share of the mean, for which no replica moves.
+// bytesTolerance is the difference between two nodes, as a share of their mean bytes, for which no replica moves.
 // Sizes keep changing, so a rebalance would not end without it.
 const bytesTolerance = 0.05
 
@@ -114,10 +114,8 @@ func (r *rebalance) evenReplicas() {
 
 // moveReplica takes a replica from the most loaded node, and one outside the commit set among equals.
 func (r *rebalance) moveReplica(configuration *topology.Configuration, weights *shares, isStrict bool) {
-	weight, tolerance := r.load.computeWeight(1, r.load.logs[configuration.Log].bytes), 0.0
-	if r.load.total.bytes > 0 {
-		tolerance = bytesTolerance
-	}
+	weight, total := r.load.computeWeight(1, r.load.logs[configuration.Log].bytes), &r.load.total
+	tolerance := bytesTolerance * r.load.computeWeight(0, total.bytes) / r.load.computeWeight(total.replicaCount, total.bytes)
 	var best Move
 	for _, member := range slices.Backward(configuration.ListMembersInOrder()[1:]) {
 		source, isCounted := weights.byNode[member.Name]

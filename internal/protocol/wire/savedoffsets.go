@@ -7,6 +7,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
+// sizeGranularity keeps small changes of size from being reported, and from affecting placement.
+const sizeGranularity = 64 << 20
+
 // SavedVersion counts the changes of one process's SavedOffsets.
 type SavedVersion uint64
 
@@ -16,6 +19,8 @@ type SavedOffset struct {
 	Term    ids.Term     `json:"term"`
 	Offset  ids.Offset   `json:"offset"`
 	Version SavedVersion `json:"version,omitempty"`
+	// Bytes is the size of the primary's replica, rounded down to a multiple of sizeGranularity.
+	Bytes int64 `json:"bytes,omitempty"`
 }
 
 // SavedOffsets holds the saved offsets of the logs that a host leads, so that the witnesses hear only of those that have changed.
@@ -34,7 +39,17 @@ func (s *SavedOffsets) Set(log ids.LogID, term ids.Term, offset ids.Offset) {
 		s.offsets = map[ids.LogID]SavedOffset{}
 	}
 	s.version++
-	s.offsets[log] = SavedOffset{log, term, offset, s.version}
+	s.offsets[log] = SavedOffset{log, term, offset, s.version, s.offsets[log].Bytes}
+}
+
+// SetBytes records the size of a replica for which Set was called.
+func (s *SavedOffsets) SetBytes(log ids.LogID, bytes int64) {
+	bytes -= bytes % sizeGranularity
+	if known, isFound := s.offsets[log]; isFound && known.Bytes != bytes {
+		s.version++
+		known.Version, known.Bytes = s.version, bytes
+		s.offsets[log] = known
+	}
 }
 
 // Delete forgets log.
