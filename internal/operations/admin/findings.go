@@ -256,7 +256,9 @@ func (l *findingList) diagnoseIntents(status *Status) {
 	}
 	primarySite := configuration.FindMember(configuration.Primary().Member).Site
 	for _, member := range status.Members {
-		if member.Retiring {
+		if recorded := configuration.FindMember(member.ID); recorded != nil && recorded.IsDraining {
+			l.add(SeverityWarning, "retiring", "epochlog log list", "%s is removed once its replicas of the other logs have moved", member.Name)
+		} else if member.Retiring {
 			l.add(SeverityWarning, "retiring", "", "%s is removed once it has been replaced in the synchronous set, and other members have copied and verified its log", member.Name)
 		} else if member.Role == topology.RoleSync && member.Site != primarySite && status.Writable {
 			l.add(SeverityOK, "remote_sync_standby", "", "%s is synchronous, so every write waits for the link from %s to %s",
