@@ -230,3 +230,30 @@ func TestOnlyARebalanceFillsANewNode(t *testing.T) {
 		return placement.IsMoving(&view.Configuration)
 	}), false)
 }
+
+func TestEveryWitnessPlacesNewLogsAwayFromALargeOne(t *testing.T) {
+	c := newPlacerCluster(t, 1)
+	for _, name := range []string{"main-4", "main-5", "main-6"} {
+		c.addMainNode(name)
+	}
+	c.createLogsInMain(2, 3)
+	large := c.listLeaderLogs()[1]
+	offsets := &c.hosts[getPrimaryMember(&large.Configuration).Name].node.savedOffsets
+	offsets.Set(large.Log, large.Term, 0)
+	offsets.SetBytes(large.Log, 1<<40)
+	c.runFor(2 * savedOffsetInterval)
+
+	for _, name := range c.witnesses {
+		for _, planner := range []*placement.Planner{c.hosts[name].core.newPlanner(), c.hosts[name].core.capturePlanner()()} {
+			for log := range ids.LogID(2) {
+				change := newCreationInMain(2, 3).Change
+				change.Log = log + 1
+				placed, err := planner.Place(&c.newest.Configuration, change)
+				require.NoError(t, err)
+				for _, standby := range placed.Replicas[1:] {
+					require.Equal(t, "the large log's replica on "+standby.Node, large.FindMemberByName(standby.Node), nil)
+				}
+			}
+		}
+	}
+}
