@@ -42,9 +42,13 @@ func (c *Core) describeDisk() *diskReport {
 	report.LastTerm, report.LastIndex = c.replica.getLastEntryID()
 	report.Epoch, report.Witnesses = c.getConfiguration().Epoch, slices.Clone(c.getCluster().Witnesses)
 	report.LastEpoch, report.ForcedTerms = report.Epoch, c.getConfiguration().ListForcedTerms()
-	report.RestoreID = c.replica.RestoreID
+	report.RestoreID, report.Waivers = c.replica.RestoreID, slices.Clone(c.replica.Recovery.Waivers)
+	report.ChangedWaivedTerm = c.replica.Recovery.ChangedWaivedTerm
 	for _, entry := range c.replica.listUnappliedEntries() {
 		pending, _ := decodeCommand(entry) // An invalid entry has no batch.
+		if pending.WaivedTerm != 0 {
+			report.Waivers = append(report.Waivers, pending.WaivedTerm)
+		}
 		if next := pending.Batch.findTransition(ids.DefaultLog); next != nil {
 			report.LastEpoch = max(report.LastEpoch, next.Configuration.Epoch)
 			if pending.Batch.Cluster != nil {

@@ -86,13 +86,14 @@ func (s *state) applyBatch(committed *batch) (applied []transition) {
 			continue
 		}
 		if next.Configuration.Log == ids.DefaultLog {
-			s.observeDefaultTransition(&next)
+			s.observeDefaultTransition(committed, &next)
 			cluster = cmp.Or(committed.Cluster, cluster)
 		}
 		if log := s.Logs[next.Configuration.Log]; log != nil && next.Configuration.AbandonsLogOf(log.Configuration) {
 			log.RecordedSaved = min(log.RecordedSaved, next.findAppointedEnd())
 		}
 		s.putLog(next.Configuration, next.Entry)
+		s.observeTransition(&next)
 		applied = append(applied, next)
 	}
 	if s.getDefaultLog().Configuration != previous {
@@ -103,11 +104,10 @@ func (s *state) applyBatch(committed *batch) (applied []transition) {
 	return applied
 }
 
-// observeDefaultTransition runs before next is applied. The group as a whole follows the lineage of ids.DefaultLog.
-func (s *state) observeDefaultTransition(next *transition) {
-	if next.Entry.Change.Kind == topology.KindAdopt {
-		s.Halt, s.MayLackEpochs = nil, true
-	} else if next.Configuration.Epoch > next.Entry.Change.IfEpoch+1 {
+// observeDefaultTransition runs before next, a transition of committed, is applied.
+func (s *state) observeDefaultTransition(committed *batch, next *transition) {
+	isLegacySkip := committed.IfClusterEpoch == 0 && next.Configuration.Epoch > next.Entry.Change.IfEpoch+1
+	if isLegacySkip && next.Entry.Change.Kind != topology.KindAdopt { // The snapshots of that release ended their survey here.
 		s.MayLackEpochs = false
 	}
 	if next.GroupKey != nil {

@@ -139,7 +139,7 @@ func TestProposalsOfSeveralLogsShareOneEntry(t *testing.T) {
 	t.Parallel()
 	c, leader, epoch := newClusterWithLogs(t)
 	s := leader.core.replica
-	index, unknown := s.index, topology.Change{Kind: topology.KindSetCommitSet, Log: 9, IfEpoch: 1}
+	index, unknown := s.index, topology.Change{Kind: topology.KindSetCommitSet, Log: 9}
 	proposal := &wire.Control{Propose: []topology.Change{s.newProposal(7), s.newProposal(7), unknown, s.newProposal(8)}}
 	c.sendFromNode("main-2", leader, proposal)
 	require.Equal(t, "count of entries for a node that leads neither log", s.index-index, 0)
@@ -189,18 +189,6 @@ func TestPollIsAnsweredForEachLogByItself(t *testing.T) {
 		}
 		require.Equal(t, "the logs for "+name, actual, test.expected)
 	}
-}
-
-func TestNoOtherLogChangesWhileTheWitnessesMayLackEpochs(t *testing.T) {
-	t.Parallel()
-	c, leader, _ := newClusterWithLogs(t)
-	c.killHost("west-1") // It may know a lost epoch.
-	c.checkWitness(leader, leader.core.runEvent(c.now, func() { leader.core.proposeCommand(command{WaivedTerm: 1}) }))
-	c.runFor(2 * roundTimeout)
-	s := leader.core.replica
-	proposal := &wire.Control{Propose: []topology.Change{s.newProposal(7)}}
-	c.sendFromNode("main-1", leader, proposal)
-	require.Equal(t, "the epoch of log 7", s.listEpochs()[7], firstEpochs[7])
 }
 
 func TestPrimaryWhoseReplicaWasReopenedIsReplaced(t *testing.T) {

@@ -101,6 +101,9 @@ type Core struct {
 	checkingEpoch bool
 	// waivedTerm is the highest command.WaivedTerm that this witness knows to be due.
 	waivedTerm uint64
+	// restartTerm is the same for command.RestartTerm.
+	restartTerm     uint64
+	recoverySummary recoverySummary
 }
 
 // NewCore locks and reads the data directory. The witness takes part in the
@@ -294,7 +297,6 @@ func (c *Core) reactToDefaultLog(previous *topology.View) {
 	if c.leadership == nil {
 		return
 	}
-	c.leadership.haltInFlight = false
 	// A barrier that commits while its witness is removed is never confirmed.
 	maps.DeleteFunc(c.leadership.barriers, func(name string, _ *barrier) bool { return current.FindWitnessByName(name) == nil })
 	if isNewCluster {

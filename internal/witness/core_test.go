@@ -104,6 +104,7 @@ func TestCommitCostsOneFlush(t *testing.T) {
 	const changeCount = 1200
 	c := newCluster(t, 1, "main", "main", "main")
 	c.waitUntil("the cluster is healthy", 5*time.Second, c.isHealthy)
+	c.waitUntil("the survey has ended", time.Second, func() bool { return c.hosts["w2"].core.replica.Recovery.SettledIndex > 0 })
 	counts := countDiskCalls(c.hosts["w2"])
 	for range changeCount / 100 {
 		c.commitChanges(100)

@@ -2,7 +2,6 @@ package witness
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -22,7 +21,7 @@ func (c *Core) resolveLog(pending *submission) *topology.View {
 	}
 	current, err := c.ResolveLog(request.LogName, request.Change.Log)
 	if err != nil {
-		pending.finish(Result{}, err)
+		pending.finishUnlessSurveying(err)
 		return nil
 	}
 	request.Change.Log = current.Log
@@ -44,8 +43,8 @@ func (c *Core) decideCreation(pending *submission) {
 		pending.finish(Result{}, topology.Refuse("a cluster holds at most %d logs besides `default`; delete one first", topology.MaxLogCount-1))
 		return
 	}
-	if c.replica.Halt != nil || c.replica.MayLackEpochs {
-		pending.finish(Result{}, fmt.Errorf("%w: the witnesses may have lost logs that a data node still has", ErrUnavailable))
+	if err := c.checkLogName(change.Name); err != nil {
+		pending.finishUnlessSurveying(err)
 		return
 	}
 	c.load.RemoveLog(change.Log)

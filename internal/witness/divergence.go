@@ -27,10 +27,12 @@ type appliedSummary struct {
 	Epoch       ids.Epoch  `json:"epoch"`
 	ForcedTerms []ids.Term `json:"forced_terms"`
 	RestoreID   ids.BootID `json:"restore_id,omitempty"`
+	// TransitionCount stands for the epochs of the other logs.
+	TransitionCount uint64 `json:"transition_count,omitempty"`
 }
 
 func (s *state) summarizeApplied() *appliedSummary {
-	return &appliedSummary{s.index, s.term, s.WaivedTerm, s.defaultView.Epoch, s.defaultView.ListForcedTerms(), s.RestoreID}
+	return &appliedSummary{s.index, s.term, s.WaivedTerm, s.defaultView.Epoch, s.defaultView.ListForcedTerms(), s.RestoreID, s.Recovery.TransitionCount}
 }
 
 // divergesFrom reports whether neither of s and other can be a prefix of the other. It is false if other is nil.
@@ -42,7 +44,11 @@ func (s *state) divergesFrom(other *appliedSummary) bool {
 		return true
 	}
 	own, order := s.defaultView, cmp.Compare(s.index, other.Index)
-	for _, fieldOrder := range []int{cmp.Compare(s.term, other.Term), cmp.Compare(s.WaivedTerm, other.WaivedTerm), cmp.Compare(own.Epoch, other.Epoch)} {
+	fieldOrders := []int{
+		cmp.Compare(s.term, other.Term), cmp.Compare(s.WaivedTerm, other.WaivedTerm), cmp.Compare(own.Epoch, other.Epoch),
+		cmp.Compare(s.Recovery.TransitionCount, other.TransitionCount),
+	}
+	for _, fieldOrder := range fieldOrders {
 		if fieldOrder != 0 && fieldOrder != order {
 			return true
 		}

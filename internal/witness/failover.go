@@ -106,14 +106,14 @@ func (c *Core) mustYieldToRound(change topology.Change) bool {
 		}
 	}
 	suspected := c.leadership.suspects[change.Log]
-	return suspected != nil && c.replica.Halt == nil && isUndecided(suspected)
+	return suspected != nil && !c.isHalted(change.Log) && isUndecided(suspected)
 }
 
 func (c *Core) tickFailover() {
 	leading := c.leadership
 	for log, suspected := range leading.suspects {
 		switch active := suspected.round; {
-		case c.hasElapsed(suspected.suspectedAt, suspicionTimeout) || c.replica.Halt != nil:
+		case c.hasElapsed(suspected.suspectedAt, suspicionTimeout) || c.isHalted(log):
 			delete(leading.suspects, log)
 		case active == nil:
 			leading.mayStartRounds = true
@@ -154,7 +154,7 @@ func (c *Core) startRounds() {
 		if roundCount >= maxRounds || roundCount >= maxRounds/2 && !suspected.triedAt.IsZero() {
 			return
 		}
-		if c.canProposeChange(log) && c.replica.Halt == nil {
+		if c.canProposeChange(log) && !c.isHalted(log) {
 			suspected.round, suspected.triedAt, leading.changedRounds[log] = c.renewRound(log, nil), c.now, true
 			roundCount++
 		}
@@ -175,7 +175,7 @@ func (c *Core) advanceFailover() {
 	for _, log := range slices.Sorted(maps.Keys(leading.changedRounds)) {
 		delete(leading.changedRounds, log)
 		suspected := leading.suspects[log]
-		if suspected == nil || suspected.round == nil || !c.canProposeChange(log) || c.replica.Halt != nil {
+		if suspected == nil || suspected.round == nil || !c.canProposeChange(log) || c.isHalted(log) {
 			continue
 		}
 		suspected.round = c.renewRound(log, suspected.round)
@@ -198,7 +198,7 @@ func (c *Core) attemptAppointment(active *round) blocker {
 	if current.IsFailoverPaused(c.now) {
 		until := current.FailoverPausedUntil.Format(time.RFC3339)
 		description := fmt.Sprintf("primary %s is unreachable, but failover is paused until %s", getPrimaryMember(&current.Configuration).Name, until)
-		if c.mustAwaitPrimary(topology.KindPauseFailover) {
+		if c.mustAwaitPrimary(topology.Change{Kind: topology.KindPauseFailover}) {
 			return blocker{description, commandTrustDisks}
 		}
 		return blocker{description, commandResumeFailover}

@@ -121,7 +121,7 @@ func (c *Core) handleRaftMessage(from wire.Endpoint, envelope *raftEnvelope) {
 	case received.GetType() == raftpb.MsgVoteResp && envelope.Session != c.group.session:
 	default:
 		sender.heardAt, sender.session, sender.primaryRoundTrip = c.now, envelope.Session, envelope.PrimaryRoundTrip
-		c.waivedTerm = max(c.waivedTerm, envelope.WaivedTerm)
+		c.waivedTerm, c.restartTerm = max(c.waivedTerm, envelope.WaivedTerm), max(c.restartTerm, envelope.RestartTerm)
 		c.expireLease(received)
 		// Step fails only for a response from a witness that is no longer a member.
 		_ = c.group.node.Step(received)
@@ -182,7 +182,7 @@ func (c *Core) sendRaftMessages(messages []*raftpb.Message, afterFlush bool) {
 			continue
 		}
 		envelope := &raftEnvelope{
-			Message: encodeProto(outgoing), PrimaryRoundTrip: c.getPrimaryRoundTrip(), WaivedTerm: c.waivedTerm,
+			Message: encodeProto(outgoing), PrimaryRoundTrip: c.getPrimaryRoundTrip(), WaivedTerm: c.waivedTerm, RestartTerm: c.restartTerm,
 			Applied: c.replica.summarizeApplied(), SenderSession: c.group.session,
 		}
 		switch kind {

@@ -13,89 +13,177 @@ import (
 // maxPlausibleEpoch keeps a corrupt number from exhausting the epochs.
 const maxPlausibleEpoch = 1 << 48
 
-// checkNodeEpoch halts the group if a member knows a higher epoch than a later
-// linearizable read returns. A majority of the disks has then been rolled back,
-// and the next change would give an epoch a second configuration.
+// isHalted reports whether a data node knows a later record of log, or of the cluster, than the witnesses do.
+func (c *Core) isHalted(log ids.LogID) bool {
+	return c.replica.Halt != nil || c.replica.findHalt(log) != nil
+}
+
+// checkNodeEpoch halts a log if a node knows a higher epoch than a later linearizable read returns. A majority of the disks
+// has then been rolled back, and the next change would give an epoch a second configuration. One check at a time is enough,
+// since a halt starts the survey of all logs.
 func (c *Core) checkNodeEpoch(cause halt) {
-	if c.checkingEpoch || cause.Epoch > maxPlausibleEpoch || !c.replica.isHaltNeeded(cause) ||
-		c.getConfiguration().FindMemberByName(cause.Node) == nil {
+	if c.checkingEpoch || c.replica.mergeHalt(cause) == nil || c.getCluster().FindNode(cause.Node) == nil {
 		return
 	}
 	c.checkingEpoch = true
 	c.startRead(func(err error) {
-		if c.checkingEpoch = false; err == nil && c.replica.isHaltNeeded(cause) {
+		if c.checkingEpoch = false; err == nil && c.replica.mergeHalt(cause) != nil {
 			c.sendToLeader(message{Halt: &cause})
 		}
 	})
 }
 
-func (c *Core) proposeHalt(cause halt) {
-	if c.isLeader() && c.replica.isHaltNeeded(cause) && c.proposeCommand(command{Halt: &cause}) {
-		c.logger.Error("halting configuration changes", "reason", c.describeHalt(cause))
-		c.leadership.haltInFlight = true
+// checkNodeEpochs is checkNodeEpoch for the first lost one of the epochs that the node name knows.
+func (c *Core) checkNodeEpochs(name string, knownEpochs wire.Epochs) {
+	var first *halt
+	for log, epoch := range knownEpochs {
+		if cause := (halt{Log: log, Node: name, Epoch: epoch}); (first == nil || log < first.Log) && c.replica.mergeHalt(cause) != nil {
+			first = new(cause)
+		}
+	}
+	if first != nil {
+		c.checkNodeEpoch(*first)
 	}
 }
 
-// announceHalt lets a node find out whether its configuration lacks the witnesses' override.
-func (c *Core) announceHalt(to wire.Endpoint) {
+func (c *Core) proposeHalt(cause halt) {
+	if !c.isLeader() || c.isHaltInFlight() || c.replica.mergeHalt(cause) == nil || !c.proposeSurveyUpdate(&surveyUpdate{Halts: []halt{cause}}) {
+		return
+	}
+	if survey := c.leadership.survey; survey != nil && survey.cursors[cause.Node] != nil && survey.cursors[cause.Node].isDone {
+		delete(survey.cursors, cause.Node) // Its pages lacked that epoch.
+	}
+}
+
+// announceHalts lets a node find out whether its records of the polled logs lack the witnesses' overrides.
+func (c *Core) announceHalts(to wire.Endpoint, poll *wire.Poll) {
+	mayConflict := func(own *topology.Configuration, known ids.Epoch) bool {
+		return c.replica.findHalt(own.Log) != nil && own.ForcedTerm != 0 && (known > own.Epoch || poll.Nonce != wire.Nonce{})
+	}
+	if !c.replica.hasLoss() || len(c.selectLogs(poll.Epochs, mayConflict)) == 0 {
+		return
+	}
 	c.startRead(func(err error) {
-		if err == nil && c.replica.Halt != nil {
-			announce := wire.NewAnnounce(c.getConfiguration())
-			announce.IsHalted = true
-			c.options.Send(to, &wire.Control{Announce: announce})
+		if err == nil {
+			c.sendRecords(to, c.selectLogs(poll.Epochs, mayConflict), wire.Announce{IsHalted: true})
 		}
 	})
 }
 
-func (c *Core) describeHalt(cause halt) string {
-	if cause.Epoch == c.getConfiguration().Epoch {
-		return fmt.Sprintf("changes and failover are halted: %s knows an epoch %d that the witnesses' disks had lost", cause.Node, cause.Epoch)
+func (s *state) describeHalt(cause halt) string {
+	subject := "changes and failover are halted"
+	if cause.Log != ids.DefaultLog {
+		subject = "log " + s.getHaltedName(cause) + " is halted"
 	}
-	return fmt.Sprintf("changes and failover are halted: %s knows epoch %d, but the witnesses' disks end at epoch %d",
-		cause.Node, cause.Epoch, c.getConfiguration().Epoch)
+	switch log := s.Logs[cause.Log]; {
+	case log == nil:
+		return fmt.Sprintf("%s: %s knows its epoch %d, but the witnesses' disks do not have the log", subject, cause.Node, cause.Epoch)
+	case cause.Epoch == log.Configuration.Epoch:
+		return fmt.Sprintf("%s: %s knows an epoch %d that the witnesses' disks had lost", subject, cause.Node, cause.Epoch)
+	default:
+		return fmt.Sprintf("%s: %s knows epoch %d, but the witnesses' disks end at epoch %d", subject, cause.Node, cause.Epoch, log.Configuration.Epoch)
+	}
+}
+
+func (s *state) getHaltedName(cause halt) string {
+	if log := s.Logs[cause.Log]; log != nil {
+		return log.Configuration.GetName()
+	}
+	return cmp.Or(cause.Name, fmt.Sprintf("with ID %d", cause.Log))
 }
 
 func (c *Core) recordNodeConfiguration(received *topology.View) {
-	if received == nil || !c.replica.lacksEpoch(halt{Epoch: received.Epoch, LacksAdoption: !received.IsAdoption}) {
+	if received == nil || c.replica.Halt == nil || !c.isLostRecord(&received.Configuration) {
 		return
 	}
 	for _, active := range c.listRounds(ids.DefaultLog) {
-		if c.replica.Halt != nil && (active.nodeConfiguration == nil || received.Epoch > active.nodeConfiguration.Epoch) {
+		if active.nodeConfiguration == nil || received.Epoch > active.nodeConfiguration.Epoch {
 			active.nodeConfiguration = received
 		}
 	}
 }
 
-// resolveHalt turns an operator's override into the adoption of the newest
-// configuration that a data node holds, and refuses every other change. Only
-// KindAllowDataLoss goes on without the epoch that caused the halt.
-func (c *Core) resolveHalt(change *topology.Change) error {
-	cause := *c.replica.Halt
-	if !change.Kind.IsOverride() {
-		return topology.Refuse("%s; run `%s` to continue from the newest configuration on a data node", c.describeHalt(cause), commandTrustDisks)
+// resolveRecovery turns an operator's override of ids.DefaultLog into the step that the recovery of all logs
+// waits for, if there is one. It refuses a change that the recovery holds.
+func (c *Core) resolveRecovery(change *topology.Change) error {
+	if change.Log == ids.DefaultLog && change.Kind.IsOverride() {
+		if err := c.resolveOverride(change); err != nil {
+			return err
+		}
+	}
+	found := c.refineBlocker(change.Log, c.findChangeBlocker(*change))
+	if found == (blocker{}) || found == surveyBlocker { // The leader proposes it after the survey.
+		return nil
+	}
+	if change.Log != ids.DefaultLog {
+		found = found.forOtherLog()
+	}
+	if c.replica.Halt != nil {
+		return topology.Refuse("%s; run `%s` to continue from the newest configuration on a data node", found.description, found.command)
+	}
+	return topology.Refuse("%s", found.formatWithCommand())
+}
+
+// mustAwaitRecovery reports whether change should wait, because the nodes that hold it back may be about to answer.
+func (c *Core) mustAwaitRecovery(change topology.Change) bool {
+	if change.Log == ids.DefaultLog && change.Kind.IsOverride() {
+		return c.replica.hasLoss() && c.isSurveying() // Its plan names the logs.
+	}
+	return c.replica.Halt == nil && c.findChangeBlocker(change) != blocker{}
+}
+
+func (c *Core) resolveOverride(change *topology.Change) error {
+	s, current := c.replica.state, c.getConfiguration()
+	waits := c.listLogWaits()
+	isUnreported := len(s.listUnreportedNodes(s.Recovery.LossIndex)) > 0
+	var kind topology.Kind
+	switch {
+	case s.Halt != nil:
+		kind = topology.KindAdopt
+	case s.hasLoss() && !s.MayLackEpochs:
+		kind = topology.KindAdoptLogs
+	case current.CountVotes(change.Evidence.Votes) >= current.GetMajority():
+		return nil
+	case waits.findCommand() == commandTrustDisks:
+		kind = topology.KindAdoptLogs
+	case change.Kind == topology.KindAllowDataLoss && s.MayLackEpochs && (len(waits) > 0 || isUnreported && !s.Recovery.AllowsDataLoss):
+		kind = topology.KindAbandonEpochs
+	default:
+		return nil
 	}
 	if change.Name != "" {
-		return topology.Refuse("%s, so an override now appoints nobody; repeat the command", c.describeHalt(cause))
+		return topology.Refuse("%s, so an override now appoints nobody; repeat the command", c.findRecoveryStatus().description)
 	}
-	newest := *cmp.Or(change.Evidence.Configuration, c.getConfiguration())
-	hasHaltEpoch := change.Evidence.Configuration != nil && newest.Epoch >= cause.Epoch
-	isAbandoned := mayUndoOverride(c.getConfiguration(), &newest, change.Evidence)
+	if kind == topology.KindAdopt {
+		err := chooseAdoptedRecord(current, *s.Halt, []string{s.Halt.Node}, change.Evidence, change.Kind == topology.KindAllowDataLoss)
+		if err != nil {
+			return topology.Refuse("%s, and %s", s.describeHalt(*s.Halt), err.formatWithCommand())
+		}
+	}
+	change.Kind, change.Evidence.OtherLogs = kind, waits.format()
+	return nil
+}
+
+// chooseAdoptedRecord sets evidence.Configuration, the newest lost record on a reachable node or nil, to the one that ends cause.
+// Only mayLoseData goes on without the epoch of cause, which holders may have. It returns nil, or what the log waits for.
+func chooseAdoptedRecord(current *topology.View, cause halt, holders []string, evidence *topology.Evidence, mayLoseData bool) *blocker {
+	newest := *cmp.Or(evidence.Configuration, current)
+	hasHaltEpoch := evidence.Configuration != nil && newest.Epoch >= cause.Epoch
+	isAbandoned := mayUndoOverride(current, &newest, evidence)
 	if isAbandoned {
-		newest = *c.getConfiguration()
+		newest = *current
 	}
-	if term := findOtherOverride(&newest, change.Evidence); term != 0 && change.Kind != topology.KindAllowDataLoss {
-		return topology.Refuse("%s, and separate overrides began terms %d and %d; `%s` continues from the first, and quarantines the records saved after the second",
-			c.describeHalt(cause), newest.ForcedTerm, term, commandAllowDataLoss)
+	if term := findOtherOverride(&newest, evidence); term != 0 && !mayLoseData {
+		return &blocker{fmt.Sprintf("separate overrides began terms %d and %d; the next continues from the first, "+
+			"and quarantines the records saved after the second", newest.ForcedTerm, term), commandAllowDataLoss}
+	}
+	if !hasHaltEpoch && !mayLoseData {
+		return &blocker{"no reachable data node has that epoch; start or reconnect " + formatNames(holders), commandAllowDataLoss}
 	}
 	if !hasHaltEpoch || isAbandoned {
-		if change.Kind != topology.KindAllowDataLoss && !hasHaltEpoch {
-			return topology.Refuse("%s, and no reachable data node has that epoch; start %s, or run `%s` if it is lost",
-				c.describeHalt(cause), cause.Node, commandAllowDataLoss)
-		}
 		newest.SkipEpochs(cause.Epoch - newest.Epoch)
-		change.Evidence.Configuration, change.Evidence.SkipsEpochs = &newest, true
+		evidence.Configuration, evidence.SkipsEpochs = &newest, true
 	}
-	change.Kind = topology.KindAdopt
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
@@ -29,14 +30,13 @@ const (
 type leadership struct {
 	since time.Time
 	proposals
-	// haltInFlight is true from the proposal of a halt until the halt ends.
-	haltInFlight bool
-	barriers     map[string]*barrier
-	recordedAt   time.Time
+	// haltNonce is that of the latest proposed halt.
+	haltNonce  wire.Nonce
+	barriers   map[string]*barrier
+	recordedAt time.Time
 	// trimsDeferredUntil keeps an application's trims from ending every epoch of a log in which another change is prepared.
 	trimsDeferredUntil map[ids.LogID]time.Time
-	// epochSurvey is set while the witnesses may lack epochs, and are not halted.
-	epochSurvey *epochSurvey
+	survey             *nodeSurvey
 
 	suspects map[ids.LogID]*suspect
 	// changedRounds holds the suspects whose rounds must be evaluated again.
@@ -56,29 +56,26 @@ func newLeadership(now time.Time) *leadership {
 // canProposeChange reports whether the applied record of log is its last one in the Raft log.
 func (c *Core) canProposeChange(log ids.LogID) bool {
 	return c.isLeader() && c.replica.term == c.group.term && !c.isInFlight(log) && !c.checkingEpoch &&
-		!c.isAwaitingEpochSurvey() && !c.replica.NeedsRestoreID
+		!c.isHaltInFlight() && !c.replica.NeedsRestoreID
 }
 
 // isChangeDue reports whether nothing makes change wait.
 func (c *Core) isChangeDue(change topology.Change) bool {
-	isHalted := c.replica.Halt != nil || c.leadership.haltInFlight
 	switch {
-	case !c.canProposeChange(change.Log) || isHalted != (change.Kind == topology.KindAdopt):
-		return false
-	case change.Log != ids.DefaultLog && c.replica.MayLackEpochs: // The survey of lost epochs covers no other log.
+	case !c.canProposeChange(change.Log) || c.findChangeBlocker(change) != blocker{}:
 		return false
 	case change.Kind == topology.KindTrim && c.now.Before(c.leadership.trimsDeferredUntil[change.Log]):
 		return false
 	default:
-		return !c.mustYieldToRound(change) && !c.mustAwaitPrimary(change.Kind)
+		return !c.mustYieldToRound(change)
 	}
 }
 
 // decideTransition returns the records that follow current, or nil if this leader must not propose change.
 // current is nil for a log that does not exist.
 func (c *Core) decideTransition(current *topology.View, change topology.Change) (*topology.View, transition) {
-	if c.canSkipEpochs(change.Kind) {
-		change.Unreported = c.listUnreportedMembers()
+	if c.canSkipEpochs(change) {
+		change.Unreported = c.replica.listUnreportedHolders(change.Log)
 	}
 	groupKey := c.prepareGroupKey(&change)
 	next, err := c.applyChange(current, &change)
@@ -124,7 +121,7 @@ func (c *Core) tickLeadership() {
 	c.recordSavedOffsets()
 	c.proposeAcknowledgements()
 	c.proposeRestoreID()
-	c.advanceEpochSurvey()
+	c.advanceRecovery()
 	c.tickPlacer()
 	c.promoteLearner()
 	c.repeatLostRemoval()

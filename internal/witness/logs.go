@@ -81,11 +81,11 @@ func (c *Core) GetLogHistory(id ids.LogID) []topology.HistoryEntry {
 // Its ErrUnknownLog holds only after a Read.
 func (c *Core) ResolveLog(name string, id ids.LogID) (*topology.View, error) {
 	if name != "" && id == ids.DefaultLog {
+		if err := cmp.Or(topology.ValidateLogName(name), c.checkLogName(name)); err != nil {
+			return nil, err
+		}
 		if found := c.FindLog(name); found != nil {
 			return found, nil
-		}
-		if err := topology.ValidateLogName(name); err != nil {
-			return nil, err
 		}
 		for _, deleted := range slices.Backward(c.replica.DeletedLogs) {
 			if deleted.Name == name {
@@ -99,7 +99,7 @@ func (c *Core) ResolveLog(name string, id ids.LogID) (*topology.View, error) {
 	case deleted != nil:
 		return nil, &unknownLogError{fmt.Sprintf("log %s with ID %d was deleted", deleted.Name, id), true}
 	case found == nil:
-		return nil, &unknownLogError{message: fmt.Sprintf("no log has ID %d", id)}
+		return nil, cmp.Or[error](c.checkLogID(id), &unknownLogError{message: fmt.Sprintf("no log has ID %d", id)})
 	case name != "" && name != found.GetName():
 		return nil, topology.Refuse("the log with ID %d is named %s, not %.80q", id, found.GetName(), name)
 	}
@@ -127,7 +127,7 @@ func (s *Server) ReadLog(ctx context.Context, name string) (*topology.View, erro
 
 // ReadLogs is ListLogs after a linearizable read. Every error matches ErrUnavailable.
 func (s *Server) ReadLogs(ctx context.Context) ([]*topology.View, error) {
-	listLogs, err := readCore(ctx, s, func() (func() []*topology.View, error) { return s.core.captureLogs(), nil })
+	listLogs, err := readCore(ctx, s, func() (func() []*topology.View, error) { return s.core.captureLogs(), s.core.checkLogList() })
 	if err != nil {
 		return nil, err
 	}

@@ -54,6 +54,8 @@ type logState struct {
 	Bytes int64 `json:"bytes,omitempty"`
 	// CreationRequest outlasts the entry of the creation.
 	CreationRequest ids.RequestID `json:"creation_request_id,omitempty"`
+	// OutrankedIndex is the Raft index of the log's creation or last skip of epochs. No epoch that was lost before that can replace it.
+	OutrankedIndex uint64 `json:"outranked_index,omitempty"`
 
 	requests map[ids.RequestID]ids.Epoch
 	// recordBytes is the encoded size of Configuration, or 0 until that is needed.

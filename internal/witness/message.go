@@ -43,6 +43,8 @@ type raftEnvelope struct {
 	PrimaryRoundTrip time.Duration `json:"primary_round_trip_ns,omitempty"`
 	// WaivedTerm tells a leader, no later than with the sender's vote, of a waiver that it must record.
 	WaivedTerm uint64 `json:"waived_term,omitempty"`
+	// RestartTerm does the same for a restart without a leader.
+	RestartTerm uint64 `json:"restart_term,omitempty"`
 	// Applied and SenderSession are empty in an earlier release.
 	Applied       *appliedSummary `json:"applied,omitempty"`
 	SenderSession wire.Nonce      `json:"sender_session,omitzero"`
@@ -72,6 +74,9 @@ type diskReport struct {
 	ForcedTerms []ids.Term `json:"forced_terms,omitempty"`
 	// RestoreID is that of the applied state.
 	RestoreID ids.BootID `json:"restore_id,omitempty"`
+	// Waivers are those in the log, applied or not. ChangedWaivedTerm is that of the applied recoveryState.
+	Waivers           []uint64 `json:"waivers,omitempty"`
+	ChangedWaivedTerm uint64   `json:"changed_waived_term,omitempty"`
 	// Witnesses marks as a voter every witness that is one in the applied
 	// configuration, or in any later one in the log.
 	Witnesses []topology.Witness `json:"witnesses,omitempty"`

@@ -22,14 +22,14 @@ import (
 const uninformedNodesReason = "the voting witnesses change only once most data nodes, one of the commit set among them, have stored the current ones"
 
 // isReadQuorum is true for half of the members, or the whole commit set.
-func isReadQuorum(configuration *topology.View, includes func(*topology.Member) bool) bool {
+func isReadQuorum(configuration *topology.Configuration, includes func(*topology.Member) bool) bool {
 	members := configuration.ListMembersInOrder()
 	commitSet := members[:len(configuration.CommitSet)]
 	return 2*countMembers(members, includes) >= len(members) || countMembers(commitSet, includes) == len(commitSet)
 }
 
 // isWriteQuorum is true for a set that intersects every read quorum.
-func isWriteQuorum(configuration *topology.View, includes func(*topology.Member) bool) bool {
+func isWriteQuorum(configuration *topology.Configuration, includes func(*topology.Member) bool) bool {
 	return !isReadQuorum(configuration, func(member *topology.Member) bool { return !includes(member) })
 }
 
@@ -43,7 +43,7 @@ func countMembers(members []*topology.Member, includes func(*topology.Member) bo
 }
 
 // listExcludedNames returns the names of the members that are not in a set.
-func listExcludedNames(configuration *topology.View, includes func(*topology.Member) bool) (names []string) {
+func listExcludedNames(configuration *topology.Configuration, includes func(*topology.Member) bool) (names []string) {
 	for _, member := range configuration.ListMembersInOrder() {
 		if !includes(member) {
 			names = append(names, member.Name)
@@ -91,15 +91,15 @@ func (c *Core) handleNodeAnswer(name string, answer *wire.Announce) {
 
 // listMissingNodes returns nil once a read quorum has answered.
 func (c *Core) listMissingNodes() []string {
-	if newest := c.getNewestKnown(); newest != nil && !isReadQuorum(newest, c.restart.hasAnswered) {
-		return listExcludedNames(newest, c.restart.hasAnswered)
+	if newest := c.getNewestKnown(); newest != nil && !isReadQuorum(&newest.Configuration, c.restart.hasAnswered) {
+		return listExcludedNames(&newest.Configuration, c.restart.hasAnswered)
 	}
 	return nil
 }
 
 // awaitsLateNodes gives the nodes beyond the quorum time to answer, since those in it may have old disks too.
 func (c *Core) awaitsLateNodes() bool {
-	return !c.hasElapsed(c.restart.answeredAt, lateReplyTimeout) && len(listExcludedNames(c.getNewestKnown(), c.restart.hasAnswered)) > 0
+	return !c.hasElapsed(c.restart.answeredAt, lateReplyTimeout) && len(listExcludedNames(&c.getNewestKnown().Configuration, c.restart.hasAnswered)) > 0
 }
 
 // findLastPromotion returns an epoch from which no configuration has further voters, or 0 for the first voters.
@@ -116,10 +116,10 @@ func (s *state) findLastPromotion() ids.Epoch {
 func (c *Core) listUninformedNodes() []string {
 	promotion := c.replica.findLastPromotion()
 	hasStored := func(member *topology.Member) bool { return c.storedEpochs[member.ID] >= promotion }
-	if isWriteQuorum(c.getConfiguration(), hasStored) {
+	if isWriteQuorum(&c.getConfiguration().Configuration, hasStored) {
 		return nil
 	}
-	return listExcludedNames(c.getConfiguration(), hasStored)
+	return listExcludedNames(&c.getConfiguration().Configuration, hasStored)
 }
 
 // probeNodes makes the named members report their stored epochs.

@@ -24,6 +24,8 @@ func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
 		c.handleProbeReply(from.Endpoint, control.ProbeReply)
 	case control.ProbeReply != nil:
 		c.relayReports(from.Name, control.ProbeReply)
+	case control.SurveyPage != nil:
+		c.handleSurveyPage(from.Endpoint, control.SurveyPage)
 	case control.Acknowledge != nil:
 		c.sendToLeader(message{Acknowledgement: &acknowledgement{from.Name, control.Acknowledge}})
 	case control.Announce != nil:
@@ -34,8 +36,7 @@ func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
 // handlePoll also answers nodes that are not members, so they learn that.
 func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
 	isLinearizable := poll.Nonce != (wire.Nonce{})
-	epoch, hasDefaultLog := poll.Epochs[ids.DefaultLog]
-	c.checkNodeEpoch(halt{Node: from.Name, Epoch: epoch})
+	c.checkNodeEpochs(from.Name, poll.Epochs)
 	if poll.Digests != nil && c.getCluster().FindNode(from.Name) != nil {
 		c.compareInventory(from, &poll)
 		c.repeatRemovals(from, poll.Epochs)
@@ -47,11 +48,7 @@ func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
 		c.announceNewer(from, outsideBuckets)
 	}
 	c.announceOverrides(from, poll.Epochs)
-	current := c.getConfiguration()
-	if hasDefaultLog && c.replica.Halt != nil && current.ForcedTerm != 0 && (epoch > current.Epoch || isLinearizable) {
-		c.announceHalt(from)
-		return
-	}
+	c.announceHalts(from, &poll)
 	if !isLinearizable {
 		return
 	}
@@ -70,6 +67,7 @@ func (c *Core) answerPoll(to wire.Endpoint, poll *wire.Poll) {
 		current := c.replica.findConfiguration(id)
 		_, isRemoved := c.findRemoval(to.Name, id, poll.Epochs[id])
 		switch {
+		case c.isHalted(id):
 		case current != nil && current.Epoch >= poll.Epochs[id]:
 			logs = append(logs, id)
 		case current == nil && !isRemoved:
@@ -92,7 +90,7 @@ func (c *Core) compareInventory(to wire.Endpoint, poll *wire.Poll) {
 		answered |= 1 << bucket
 		epochs := expected.GetBucket(bucket)
 		for _, id := range slices.Sorted(maps.Keys(epochs)) {
-			if epochs[id] > poll.Epochs[id] {
+			if epochs[id] > poll.Epochs[id] && c.replica.findHalt(id) == nil {
 				logs, size = append(logs, id), size+c.replica.Logs[id].getRecordBytes()
 			}
 		}
@@ -119,7 +117,7 @@ func (c *Core) handleProposals(from wire.Peer, changes []topology.Change) {
 		change.Request, change.Evidence = "", nil
 		accepted = append(accepted, change)
 	}
-	c.checkNodeEpoch(halt{Node: from.Name, Epoch: knownEpochs[ids.DefaultLog]})
+	c.checkNodeEpochs(from.Name, knownEpochs)
 	c.announceNewer(from.Endpoint, knownEpochs)
 	c.forwardChanges(accepted, nil)
 }
@@ -138,10 +136,9 @@ func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
 		if reported.Report.ForcedTerm != current.ForcedTerm {
 			overridden[reported.Log] = reported.Report.Epoch
 		}
+		c.checkNodeEpoch(newHalt(from.Name, reported.Log, reported.Report))
 		if reported.Log == ids.DefaultLog {
-			c.checkNodeEpoch(newHalt(from.Name, reported.Report))
 			c.storedEpochs[current.FindMemberByName(from.Name).ID] = reported.StoredEpoch
-			c.recordNodeEpoch(from.Name, reported.Report)
 		}
 	}
 	c.announceNewer(from, knownEpochs)
@@ -173,10 +170,10 @@ func (c *Core) announceOverrides(to wire.Endpoint, knownEpochs wire.Epochs) {
 	c.sendRecords(to, c.selectLogs(knownEpochs, mayConflict), wire.Announce{})
 }
 
-// sendRecords sends the records of logs in bounded messages with the nonce of last. The other fields of last follow them.
+// sendRecords sends the records of logs in bounded messages with the Nonce and IsHalted of last. The other fields of last follow them.
 func (c *Core) sendRecords(to wire.Endpoint, logs []ids.LogID, last wire.Announce) {
 	for part := range iterateParts(logs, func(id ids.LogID) int { return c.replica.Logs[id].getRecordBytes() }) {
-		announce := &wire.Announce{Nonce: last.Nonce}
+		announce := &wire.Announce{Nonce: last.Nonce, IsHalted: last.IsHalted}
 		for _, id := range part {
 			announce.Logs = append(announce.Logs, c.replica.findConfiguration(id))
 			if id == ids.DefaultLog {

@@ -197,7 +197,7 @@ func (c *Core) planNextMove(planner *placement.Planner) topology.Change {
 // finishDrain lets one leaving node go that no other log names. Its intent is a cluster epoch, so no change
 // that is in flight can add it to a log. Only the adoption of a lost epoch can.
 func (c *Core) finishDrain() {
-	if c.replica.Halt != nil || c.replica.MayLackEpochs {
+	if c.replica.Halt != nil || c.replica.hasHaltedLog() || c.isSurveying() {
 		return
 	}
 	for _, member := range c.getConfiguration().Members {

@@ -18,7 +18,7 @@ type acknowledgement struct {
 // findRemoval returns the tombstone of the replica of log on the node name, which knows knownEpoch. After its
 // acknowledgement, the log's record or its deletion still proves one, for a host that has returned on an old disk.
 func (c *Core) findRemoval(name string, log ids.LogID, knownEpoch ids.Epoch) (removal wire.Removal, isFound bool) {
-	if log == ids.DefaultLog || c.getCluster().FindNode(name) == nil || c.replica.Halt != nil {
+	if log == ids.DefaultLog || c.getCluster().FindNode(name) == nil || c.isHalted(log) {
 		return removal, false
 	}
 	if removal, isFound = c.replica.Removals[name][log]; isFound && (removal.IsDeleted || removal.Epoch >= knownEpoch) {
@@ -34,6 +34,9 @@ func (c *Core) findRemoval(name string, log ids.LogID, knownEpoch ids.Epoch) (re
 	// Absence from the members proves nothing, since a lost epoch may have added the node.
 	tombstone := current.FindTombstone(name)
 	if tombstone == nil || current.FindMemberByName(name) != nil {
+		return wire.Removal{}, false
+	}
+	if tombstone.Removed < knownEpoch && knownEpoch < ids.Epoch(current.ForcedTerm) { // A skipped epoch may have added it again.
 		return wire.Removal{}, false
 	}
 	return wire.Removal{Log: log, Member: tombstone.Member.ID, Epoch: current.Epoch}, true

@@ -109,7 +109,10 @@ func (c *Core) handleDiskReport(from wire.Endpoint, report *diskReport) {
 func (c *Core) findNewestReport() string {
 	reports := c.restart.reports
 	names := append([]string{c.options.Self.Name}, slices.Sorted(maps.Keys(reports))...)
-	names = slices.DeleteFunc(names, func(name string) bool { return c.lacksCommittedEpoch(reports[name]) })
+	// Several separate overrides and waivers can each exclude another's disks. The survey then finds what the choice loses.
+	if current := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return c.lacksCommittedEpoch(reports[name]) }); len(current) > 0 {
+		names = current
+	}
 	return slices.MaxFunc(names, func(leftName, rightName string) int {
 		left, right := reports[leftName], reports[rightName]
 		return cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex),
@@ -134,6 +137,28 @@ func (c *Core) followsAbandonedOverride(report *diskReport) bool {
 	for _, other := range c.restart.reports {
 		isSeparate := len(report.ForcedTerms) > 0 && !other.includesOverrideOf(report) && !report.includesOverrideOf(other)
 		if isSeparate && c.countDisksWithOverrideOf(other) > c.countDisksWithOverrideOf(report) {
+			return true
+		}
+	}
+	return c.lacksWaiver(report)
+}
+
+// lacksWaiver reports whether more disks have a waiver that report lacks, and one has changed a log other than ids.DefaultLog since.
+// The epoch of that log does not show such a change, and the Raft term of report can be the higher one.
+func (c *Core) lacksWaiver(report *diskReport) bool {
+	for _, other := range c.restart.reports {
+		if other.ChangedWaivedTerm == 0 || slices.Contains(report.Waivers, other.ChangedWaivedTerm) {
+			continue
+		}
+		balance := 0
+		for _, counted := range c.restart.reports {
+			if slices.Contains(counted.Waivers, other.ChangedWaivedTerm) {
+				balance++
+			} else if counted.Epoch != 0 {
+				balance--
+			}
+		}
+		if balance > 0 {
 			return true
 		}
 	}
@@ -229,6 +254,7 @@ func (c *Core) resolveWithoutLeader() {
 		// was. The higher term deposes it.
 		source.Term, source.Vote = new(term+1), nil
 		highest := c.restart.highest
+		c.restartTerm = term + 1
 		if c.restart.trusted {
 			c.waivedTerm = term + 1
 		}

@@ -44,6 +44,7 @@ func (c *Core) RestoreConfiguration(now time.Time, restored *topology.View, acto
 		Summary: fmt.Sprintf("restored epoch %d from a data node; the witnesses had lost their disks and the earlier history", restored.Epoch),
 	})
 	first.MayLackEpochs, first.NeedsRestoreID, first.index, first.term = true, true, position, position
+	first.beginLoss()
 	return true, c.runEvent(now, func() {
 		c.logger.Warn("an operator restored the configuration from a data node", "epoch", restored.Epoch, "actor", actor)
 		c.recordFailure(c.joinGroup(&image{Term: new(position), Commit: new(position), Snapshot: first.encodeSnapshot()}))

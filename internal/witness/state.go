@@ -19,14 +19,17 @@ type command struct {
 	Batch            *batch            `json:"batch,omitempty"`
 	SavedOffsets     []savedOffset     `json:"saved_offsets,omitempty"`
 	Acknowledgements []acknowledgement `json:"acknowledgements,omitempty"`
-	Halt             *halt             `json:"halt,omitempty"`
+	Survey           *surveyUpdate     `json:"survey,omitempty"`
+	// RestartTerm is the Raft term in which a witness joined without a leader.
+	RestartTerm uint64 `json:"restart_term,omitempty"`
 	// Barrier changes nothing. Its commit admits the restarted witness that
 	// sent this nonce.
 	Barrier *wire.Nonce `json:"barrier,omitempty"`
 	// WaivedTerm is the Raft term in which a witness joined because an operator waived the restart rule.
 	WaivedTerm uint64 `json:"waived_term,omitempty"`
-	// HasAllEpochs says that every member has reported, and none knows a later epoch.
-	HasAllEpochs bool `json:"has_all_epochs,omitempty"`
+	// Only earlier releases wrote Halt, and HasAllEpochs, which ended their survey.
+	Halt         *halt `json:"halt,omitempty"`
+	HasAllEpochs bool  `json:"has_all_epochs,omitempty"`
 	// RestoreID names the Raft history that a restore began, unless an earlier entry has.
 	RestoreID ids.BootID `json:"restore_id,omitempty"`
 }
@@ -39,24 +42,14 @@ type savedOffset struct {
 	Bytes  int64      `json:"bytes,omitempty"`
 }
 
-// halt records that a data node knows an epoch of ids.DefaultLog that the witnesses have lost. It stops the changes of every log.
-type halt struct {
-	Node  string    `json:"node"`
-	Epoch ids.Epoch `json:"epoch"`
-	// LacksAdoption is true if the node's Epoch is known not to be an adoption.
-	LacksAdoption bool `json:"lacks_adoption,omitempty"`
-}
-
-func newHalt(name string, report topology.Report) halt {
-	return halt{Node: name, Epoch: report.Epoch, LacksAdoption: !report.IsAdoption}
-}
-
 // state is the replicated state machine. Its JSON form is the snapshot.
 type state struct {
 	Cluster *topology.Cluster `json:"cluster"`
 	catalog
-	Halt *halt `json:"halt,omitempty"`
-	// MayLackEpochs is true from an override of the witnesses' disks; see lostepochs.go. WaivedTerm is the latest command's.
+	// Halt is that of ids.DefaultLog.
+	Halt     *halt         `json:"halt,omitempty"`
+	Recovery recoveryState `json:"recovery,omitzero"`
+	// MayLackEpochs is true from an override of the witnesses' disks; see recoverystate.go. WaivedTerm is the latest command's.
 	MayLackEpochs bool   `json:"may_lack_epochs,omitempty"`
 	WaivedTerm    uint64 `json:"waived_term,omitempty"`
 	// NeedsRestoreID is true from a restore until RestoreID is set; see restore.go.
@@ -171,25 +164,21 @@ func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
 		s.recordSavedOffsets(decoded.SavedOffsets)
 	case decoded.Acknowledgements != nil:
 		s.dropRemovals(decoded.Acknowledgements)
-	case decoded.Halt != nil && s.isHaltNeeded(*decoded.Halt):
-		s.Halt = decoded.Halt
+	case decoded.Survey != nil:
+		s.applySurveyUpdate(decoded.Survey)
+	case decoded.Halt != nil:
+		s.recordHalt(*decoded.Halt)
+	case decoded.RestartTerm > s.Recovery.RestartTerm:
+		s.Recovery.RestartTerm, s.Recovery.RestartIndex = decoded.RestartTerm, s.index
 	case decoded.WaivedTerm > s.WaivedTerm:
-		s.WaivedTerm, s.MayLackEpochs = decoded.WaivedTerm, true
+		s.recordWaiver(decoded.WaivedTerm)
 	case decoded.HasAllEpochs:
 		s.MayLackEpochs = false
 	case decoded.RestoreID != "" && s.NeedsRestoreID:
 		s.RestoreID, s.NeedsRestoreID = decoded.RestoreID, false
 	}
+	s.reviewRecovery()
 	return decoded, nil
-}
-
-func (s *state) isHaltNeeded(cause halt) bool {
-	return s.lacksEpoch(cause) && (s.Halt == nil || cause.Epoch > s.Halt.Epoch)
-}
-
-// lacksEpoch reports whether the epoch of cause is a lost one. An adoption is the only change that may share its number with one.
-func (s *state) lacksEpoch(cause halt) bool {
-	return cause.Epoch > s.defaultView.Epoch || cause.Epoch == s.defaultView.Epoch && s.defaultView.IsAdoption && cause.LacksAdoption
 }
 
 func (s *state) recordSavedOffsets(offsets []savedOffset) {

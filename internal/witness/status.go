@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -39,8 +40,10 @@ type Status struct {
 	// PrimaryUnreachable is why this witness would vote for a failover, if it would.
 	PrimaryUnreachable  string     `json:"primary_unreachable,omitempty"`
 	RecordedSavedOffset ids.Offset `json:"recorded_saved_offset"`
-	// Halted is true while a data node knows an epoch that the witnesses lost.
+	// Halted is true while the log waits, because the witnesses have or may have lost epochs. That of ids.DefaultLog covers all logs.
 	Halted bool `json:"halted,omitempty"`
+	// IsRecovering is true while the witnesses compare their records with the data nodes' or adopt those, which ends by itself.
+	IsRecovering bool `json:"recovering,omitempty"`
 	// NeedsTrustDisks is true if TrustDisks would let this witness continue.
 	NeedsTrustDisks bool `json:"needs_trust_disks,omitempty"`
 	// WaitingFor says what blocks this witness or, on the leader, the appointment
@@ -64,10 +67,10 @@ func (c *Core) GetLogStatus(id ids.LogID) Status {
 	if c.replica != nil && c.replica.Logs[id] != nil {
 		log := c.replica.Logs[id]
 		status.Epoch, status.Term = log.Configuration.Epoch, log.Configuration.Term
-		status.RecordedSavedOffset, status.Halted = log.RecordedSaved, c.replica.Halt != nil
+		status.RecordedSavedOffset, status.Halted = log.RecordedSaved, c.isHeldByRecovery(id)
 	}
 	if c.group != nil && status.State != StateNotMember {
-		status.PrimaryUnreachable = c.getUnreachableReason(id)
+		status.PrimaryUnreachable, status.IsRecovering = c.getUnreachableReason(id), c.isRecovering()
 		if leader := c.findLeader(); leader != nil {
 			status.Leader, status.Quorum = leader.endpoint.Name, true
 		}
@@ -108,12 +111,10 @@ func (c *Core) findBlocker(log ids.LogID) blocker {
 		current := c.getConfiguration()
 		return blocker{description: fmt.Sprintf("changes and failover wait until %d of the %d voting witnesses are running and can reach each other",
 			current.GetMajority(), current.CountVoters())}
-	case c.replica.Halt != nil:
-		return blocker{c.describeHalt(*c.replica.Halt), commandTrustDisks}
-	case state == StateLeader && c.leadership.suspects[log] != nil:
-		return c.leadership.suspects[log].blocker
+	case state == StateLeader && c.leadership.suspects[log] != nil && c.replica.findRecoveryBlocker(log) == blocker{}:
+		return cmp.Or(c.leadership.suspects[log].blocker, c.findLogBlocker(log))
 	default:
-		return blocker{}
+		return c.findLogBlocker(log)
 	}
 }
 

@@ -61,6 +61,8 @@ func (n *stubNode) handleControl(from wire.Endpoint, control *wire.Control) {
 		n.cluster.sendControl(n.host, from, &wire.Control{Announce: announce})
 	case control.Poll != nil && control.Poll.Nonce != (wire.Nonce{}):
 		n.cluster.sendControl(n.host, from, &wire.Control{Announce: &wire.Announce{Nonce: control.Poll.Nonce}})
+	case control.Survey != nil:
+		n.cluster.sendControl(n.host, from, &wire.Control{SurveyPage: n.answerSurvey(control.Survey)})
 	case control.Announce != nil:
 		n.handleAnnounce(control.Announce)
 		n.updateReplicas(from, control.Announce)

@@ -23,6 +23,7 @@ type stubReplica struct {
 // stubReplicas is a host's side of the control protocol for those logs.
 type stubReplicas struct {
 	replicas     map[ids.LogID]*stubReplica
+	pastRemovals map[ids.LogID]wire.Removal
 	savedOffsets wire.SavedOffsets
 	// dropsAnnouncements makes the host deaf to records and tombstones.
 	dropsAnnouncements bool
@@ -115,6 +116,21 @@ func (n *stubNode) answerProbe(probe *wire.Probe) *wire.ProbeReply {
 	return reply
 }
 
+func (n *stubNode) answerSurvey(survey *wire.Survey) *wire.SurveyPage {
+	logs := slices.AppendSeq(append(n.listLogs(), ids.DefaultLog), maps.Keys(n.pastRemovals))
+	slices.Sort(logs)
+	return survey.NewPage(n.report.Process.Disk, slices.Compact(logs), func(log ids.LogID) wire.SurveyEntry {
+		switch replica := n.replicas[log]; {
+		case log == ids.DefaultLog:
+			return wire.SurveyEntry{Epoch: n.report.Epoch, ForcedTerm: n.report.ForcedTerm, IsAdoption: n.report.IsAdoption}
+		case replica != nil:
+			return wire.NewSurveyEntry(replica.configuration)
+		default:
+			return wire.SurveyEntry{Log: log, Epoch: n.pastRemovals[log].Epoch, IsRemoved: true, IsDeleted: n.pastRemovals[log].IsDeleted}
+		}
+	})
+}
+
 func (n *stubNode) updateReplicas(from wire.Endpoint, announce *wire.Announce) {
 	if n.dropsAnnouncements {
 		return
@@ -132,6 +148,10 @@ func (n *stubNode) updateReplicas(from wire.Endpoint, announce *wire.Announce) {
 	for _, removal := range announce.Removals {
 		if replica := n.replicas[removal.Log]; replica != nil && (removal.IsDeleted || replica.report.Epoch < removal.Epoch) {
 			delete(n.replicas, removal.Log)
+			if n.pastRemovals == nil {
+				n.pastRemovals = map[ids.LogID]wire.Removal{}
+			}
+			n.pastRemovals[removal.Log] = removal
 		}
 	}
 	if len(announce.Removals) > 0 {
@@ -144,6 +164,9 @@ func (n *stubNode) updateReplicas(from wire.Endpoint, announce *wire.Announce) {
 
 func (n *stubNode) updateReplica(record *topology.Configuration, member ids.MemberID, isConfirmed bool) {
 	replica := n.replicas[record.Log]
+	if replica == nil && n.pastRemovals[record.Log].Epoch >= record.Epoch {
+		return
+	}
 	if replica == nil {
 		replica = &stubReplica{report: topology.Report{Process: topology.Process{Boot: n.report.Process.Boot, Disk: "disk"}, Healthy: true}}
 		if n.replicas == nil {
@@ -151,7 +174,7 @@ func (n *stubNode) updateReplica(record *topology.Configuration, member ids.Memb
 		}
 		n.replicas[record.Log] = replica
 	}
-	if record.Epoch > replica.report.Epoch {
+	if replica.isUnknown = false; record.Epoch > replica.report.Epoch {
 		replica.configuration, replica.report.Epoch = record, record.Epoch
 		replica.report.ForcedTerm, replica.report.IsAdoption = record.ForcedTerm, record.IsAdoption
 	}

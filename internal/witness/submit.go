@@ -323,7 +323,7 @@ func (s *submission) finishRepeat(result Result, entry *topology.HistoryEntry) {
 
 // isSameRequest compares what an operator asked for with what was committed.
 func isSameRequest(requested, committed topology.Change) bool {
-	if requested.Kind.IsOverride() && committed.Kind == topology.KindAdopt {
+	if requested.Kind.IsOverride() && committed.Kind.IsRecovery() {
 		committed.Kind = requested.Kind
 	}
 	return requested.Until.Equal(committed.Until) && requested.Revocation.IssuedBefore.Equal(committed.Revocation.IssuedBefore) &&

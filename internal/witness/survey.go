@@ -43,7 +43,7 @@ type MemberEvidence struct {
 // processes. It reports whether the request can be decided now.
 func (c *Core) surveyCluster(pending *submission, current *topology.View) bool {
 	change := pending.request.Change
-	if c.mustAwaitPrimary(change.Kind) && !c.hasElapsed(pending.since, refusalTimeout) {
+	if c.mustAwaitRecovery(change) && !c.hasElapsed(pending.since, refusalTimeout) {
 		return false
 	}
 	isBeyondKnownSaved := change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset(change.Log)
@@ -82,18 +82,13 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Vi
 	if change.Kind.IsOverride() || current.IsStartOver(*change) {
 		change.Evidence = c.collectEvidence(survey)
 	}
-	if c.replica.Halt != nil {
-		if err := c.resolveHalt(change); err != nil {
-			return nil, err
-		}
+	if err := c.resolveRecovery(change); err != nil {
+		return nil, err
 	}
 	next, err := c.applyChange(current, change)
 	switch {
 	case err != nil:
 		return nil, err
-	case c.mustAwaitPrimary(change.Kind):
-		return nil, topology.Refuse("a data node that has not answered since the witnesses' disks were overridden could undo this change; "+
-			"start every data node, or appoint a primary first, if need be with `%s`", commandTrustDisks)
 	case change.Kind == topology.KindRemoveWitness:
 		return next, cmp.Or(c.checkWitnessMajority(next, survey), c.checkNodesAreInformed(next))
 	case change.Kind == topology.KindRevoke:
@@ -109,7 +104,8 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Vi
 // applyChange is topology.Apply or, if current is nil, topology.CreateLog. It first adds to change what depends on other logs.
 // It also refuses a result that would end every witness that encodes or decodes it.
 func (c *Core) applyChange(current *topology.View, change *topology.Change) (next *topology.View, err error) {
-	change.HasOtherLogs = change.Kind == topology.KindRemoveStandby && change.Log == ids.DefaultLog && len(c.replica.Logs) > 1
+	change.HasOtherLogs = change.Kind == topology.KindRemoveStandby && change.Log == ids.DefaultLog &&
+		(len(c.replica.Logs) > 1 || c.replica.hasHaltedLog())
 	if current == nil {
 		next, err = topology.CreateLog(c.getCluster(), &c.getConfiguration().Configuration, *change)
 	} else {

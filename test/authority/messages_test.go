@@ -114,6 +114,8 @@ func (f *forger) listControls() map[string][]*wire.Control {
 		"Announce":    {{Announce: wire.NewAnnounce(f.forgeConfiguration())}},
 		"Propose":     {{Propose: []topology.Change{proposal}}},
 		"Witness":     betweenWitnesses,
+		"Survey":      {{Survey: &wire.Survey{IncludesRecords: true}}},
+		"SurveyPage":  {{SurveyPage: &wire.SurveyPage{Entries: []wire.SurveyEntry{{Epoch: forgedNumber}}}}},
 		"Acknowledge": {{Acknowledge: []wire.Removal{{Log: 1, IsDeleted: true}}}},
 	}
 }

@@ -24,6 +24,8 @@ func (c *Core) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 		c.answerProbe(now, from.Endpoint, message.Probe)
 	case message.Probe != nil && c.witnesses.MayIntroduceMembers(from):
 		c.send(from.Endpoint, &wire.Control{Poll: c.newClusterPoll()})
+	case message.Survey != nil && isCurrent:
+		c.answerSurvey(from.Endpoint, message.Survey)
 	case message.Poll != nil:
 		c.answerPoll(from.Endpoint, message.Poll)
 	case message.Announce != nil && isCurrent:
@@ -144,7 +146,7 @@ func (c *Core) handleRecord(now time.Time, announcement replication.Announcement
 		if !announcement.ReadTime.IsZero() {
 			c.setReadReason(now, s, authority.ReadNone)
 		}
-	case c.isMember && !announcement.IsHalted && record.FindMemberByName(c.getName()) != nil:
+	case c.isMember && !announcement.IsHalted && record.FindMemberByName(c.getName()) != nil && !c.pastRemovals.supersedes(record):
 		s = c.addSlot(record.Log)
 		c.setRecord(s, record)
 		c.enqueueSlot(s)

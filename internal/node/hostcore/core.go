@@ -19,7 +19,8 @@
 //	polls.go      ask them, and send the proposals
 //	lifecycle.go  open, stop and close replicas
 //	removals.go   decide which to delete
-//	job.go        the disk work of those two, which the caller runs
+//	survey.go     tell witnesses that may have lost epochs what the host knows
+//	job.go        the disk work of the life cycle, which the caller runs
 //
 // See journal/host-state-machine.md.
 package hostcore
@@ -103,6 +104,7 @@ type Core struct {
 	// isMember is true while defaultReplica is a confirmed member.
 	isMember bool
 
+	pastRemovals pastRemovals
 	inventory    wire.Inventory
 	savedOffsets wire.SavedOffsets
 	// unfitLogs is sorted.
@@ -117,6 +119,7 @@ type Core struct {
 func NewCore(options Options, logs []StoredLog, now time.Time) *Core {
 	c := &Core{options: options, logger: options.Replica.Logger, startedAt: now, slots: map[ids.LogID]*slot{}}
 	c.incarnations, c.cluster = map[ids.LogID]ids.Incarnation{}, logs[0].Identity.ClusterRecord
+	c.pastRemovals = logs[0].pastRemovals
 	c.options.Replica.HostStartedAt = now
 	c.options.Replica.CountContacts = func(now time.Time) int { return c.witnesses.CountContacts(now) }
 	c.finishOpening(now, c.addSlot(ids.DefaultLog), logs[0])

@@ -1,6 +1,7 @@
 package hostcore
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
@@ -23,6 +24,8 @@ type StoredLog struct {
 	Err      error
 	// isEmptied is true if the log had an identity and no files.
 	isEmptied bool
+	// pastRemovals, which belong to the host, come with ids.DefaultLog.
+	pastRemovals pastRemovals
 }
 
 // LoadLogs returns the argument of NewCore. It fails only for ids.DefaultLog, which comes first.
@@ -36,7 +39,9 @@ func (s *Storage) LoadLogs(boot ids.BootID) ([]StoredLog, error) {
 	for index := range openings {
 		logs[index] = openings[index].StoredLog
 	}
-	return logs, logs[0].Err
+	var err error
+	logs[0].pastRemovals, err = loadPastRemovals(s.Store.GetMetadata())
+	return logs, cmp.Or(logs[0].Err, err)
 }
 
 // Job closes, deletes and opens logs. The caller runs Execute on any goroutine, and then passes the job to HandleJob.
@@ -49,6 +54,8 @@ type Job struct {
 	closings  []*slot
 	deletions []deletion
 	openings  []opening
+	// removals has the pastRemovals of deletions.
+	removals wal.MetadataValues
 }
 
 type deletion struct {
@@ -70,6 +77,9 @@ func (j *Job) Execute(storage *Storage) {
 	storage.Store.CloseLogs(stopped)
 	for _, entry := range j.deletions {
 		deleted = append(deleted, entry.log)
+	}
+	if len(j.removals) > 0 {
+		_ = storage.Store.GetMetadata().Commit(j.removals) // A full disk needs the deletion, and the next commit includes these.
 	}
 	for index, err := range storage.Store.DeleteLogs(deleted) {
 		j.deletions[index].err = err

@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // maxJobLogs bounds a Job, during which the store is not maintained.
@@ -106,7 +107,7 @@ func (c *Core) startJob() {
 	if c.hasJob || len(c.queue) == 0 {
 		return
 	}
-	job, count := &Job{boot: c.options.Replica.Boot}, min(len(c.queue), maxJobLogs)
+	job, count := &Job{boot: c.options.Replica.Boot, removals: wal.MetadataValues{}}, min(len(c.queue), maxJobLogs)
 	for _, s := range c.queue[:count] {
 		s.isQueued, s.phase = false, phaseInJob
 		if s.replica != nil {
@@ -115,6 +116,7 @@ func (c *Core) startJob() {
 		switch {
 		case s.removal != nil:
 			job.deletions = append(job.deletions, deletion{log: s.log})
+			c.pastRemovals.add(s.removal.Removal, job.removals)
 		case s.replica == nil:
 			job.openings = append(job.openings, opening{StoredLog{ID: s.log}, c.incarnations[s.log]})
 		default:

@@ -1,0 +1,33 @@
+# Recovering the witnesses' records of many logs
+
+## Problem
+
+Halts, the survey of members, adoption and the restore knew one log, which is on every node. With more, the same rules give wrong answers:
+
+- Half of the nodes can leave out every replica of a log. Witnesses that all restart from old disks also pass the restart rule whenever the epoch of `default` has not moved.
+- A lost epoch may have moved a log away from every member that the witnesses know. Those would create empty replicas from the old record, and get a second primary.
+- A lost epoch may have created a log, deleted it, or done both under one name.
+- No node has every record, and 10,000 records do not fit in a message.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Whom does the survey ask, and about what? | Every node, about all that it knows, in pages by log ID. It runs after each restart without a leader, waiver, restore and halt. | The members of each log: they miss a move and a creation. A survey after each election: a failover would wait for it whenever the leader dies with the primary. |
+| Where is its progress? | In the Raft state: for each node the event that its report follows, and for each log the index of its last skip. Any witness computes what a log waits for. | The leader's memory, as before: each new leader needed every node again, and no other witness could explain a refusal. |
+| How is a lost move or deletion noticed? | A host keeps the epoch of each removal that it executed, reports it, and opens no replica for an older record. | Inferring it from a missing replica: that looks like an emptied disk, and the witnesses' own announcement recreates the replica before they have asked. |
+| Who adopts? | The operator's override is one change of `default`. The leader then adopts the other logs in batches, also from nodes that return later. | A request for each log: thousands of plans, and a command that can stop halfway. |
+| Does an adoption spend an epoch? | Not for other logs, unless it edits the record. | Always adding one: a second restore adds another, which hides a lost epoch with the first number. |
+| Does one log's halt stop the others? | Only while a node is unreported and no operator has overridden. | Stopping all, as for `default`: one returning node would end failover for 10,000 logs. |
+| May a log fail over without its primary's report? | Only after `--allow-data-loss`. That primary may have swapped the successor out in a lost epoch. | Skipping epochs at once, as `default` does. The plan of the override shows the commit set of `default`, but could not show those of logs that the witnesses did not know yet. |
+| Is a lost deletion repeated? | If a member of the commit set executed it, or every node has reported and the commit set is incomplete. | Always: if only an async standby heard of it, the primary has gone on saving, perhaps for days after the restore. |
+| Two logs with one name | The later `CreatedAt` keeps it, and the other is renamed. | Deleting the earlier one, for the same reason. Renaming both: every client of the live log would fail. |
+
+`default` keeps two differences. Its record carries the cluster's, so its halt stops every log, and its adoption is the operator's own change. The choice of the record, `chooseAdoptedRecord`, is the same for all.
+
+The deltas needed no restore ID after all: hosts and witnesses compare digests of their epochs, which show any rollback.
+
+## Wrong guesses
+
+- The first design made the override for the other logs a second adoption of `default`. Two adoptions in a row hide a lost epoch, so `KindAbandonEpochs` is an ordinary change, which skips.
+- A remembered removal of a log that the witnesses do not know seemed to prove a loss. It does not, since they forget old deletions. It counts only once a loss is known.
