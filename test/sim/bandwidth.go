@@ -108,10 +108,10 @@ func (n *nodeShell) scheduleBandwidth(ready *replication.Ready) {
 	}
 	granted, retryAt := n.scheduler.TakeGrant(now)
 	for ; granted != nil; granted, retryAt = n.scheduler.TakeGrant(now) {
-		n.scheduleSoon(granted.OnGrant)
+		n.process.scheduleSoon(granted.OnGrant)
 	}
 	if delay := max(retryAt.Sub(now), time.Microsecond); !retryAt.IsZero() && (n.retryAt <= n.sim.now || n.sim.now+delay < n.retryAt) {
 		n.retryAt = n.sim.now + delay
-		n.schedule(delay, func() {}) // Every step ends here.
+		n.process.schedule(delay, func() {}) // Every step ends here.
 	}
 }

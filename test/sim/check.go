@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
 // check names a property. docs/simulator.md defines each.
@@ -26,6 +28,8 @@ const (
 	checkAnswers      check = "answers"
 	checkArchive      check = "archive"
 	checkNonMembers   check = "non-members"
+	checkIsolation    check = "isolation"
+	checkDeletion     check = "deletion"
 	checkAuthority    check = "authority"
 	checkFlowControl  check = "flow control"
 	checkNoHalt       check = "no halt"
@@ -43,6 +47,13 @@ type violation struct {
 
 func (v *violation) Error() string {
 	return fmt.Sprintf("check %q failed at %.6fs: %s", v.check, v.at.Seconds(), v.message)
+}
+
+func (s *logSimulation) fail(failed check, format string, arguments ...any) {
+	if s.id != ids.DefaultLog {
+		format = "in " + s.String() + ", " + format
+	}
+	s.simulation.fail(failed, format, arguments...)
 }
 
 func (s *simulation) fail(failed check, format string, arguments ...any) {

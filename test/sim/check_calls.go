@@ -19,6 +19,9 @@ func (s *logSimulation) checkSavedRecords(t *timeline, saved *batch) {
 				s.fail(checkAppends, "offset %d holds a record that nobody appended", offset)
 			}
 			current = s.calls[binary.LittleEndian.Uint32(data)]
+			if current.log != s {
+				s.fail(checkIsolation, "offset %d holds call %d, which was appended to %v", offset, current.index, current.log)
+			}
 			s.checkSavedCall(t, current, offset)
 			s.checkLastSeen(current, saved, offset)
 		}

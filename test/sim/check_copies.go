@@ -131,7 +131,7 @@ func (s *logSimulation) checkDepartures(previous, next *topology.View, change to
 	if member := previous.FindMemberByName(change.Name); change.Kind == topology.KindRemoveStandby {
 		h := s.hostsByAddress[member.Address]
 		if s.getReplica(h).mayLoseHistory = change.AllowHistoryLoss; !member.Retiring {
-			s.getReplica(h).removalRequestedAt = s.operations[change.Request].disks.moment
+			s.getReplica(h).removalRequestedAt = s.getRequestSurvey(change).moment
 			s.inheritClaim(previous, member, change)
 		}
 	}
@@ -155,7 +155,7 @@ func (s *logSimulation) checkDepartures(previous, next *topology.View, change to
 // inheritClaim covers what the member had when the guard examined it. Its backfill may have gone on since.
 func (s *logSimulation) inheritClaim(configuration *topology.View, member *topology.Member, change topology.Change) {
 	if h := s.hostsByAddress[member.Address]; member.History != nil && !change.AllowHistoryLoss {
-		had := s.getCopy(h).Intersect(ids.NewRangeSet(s.operations[change.Request].disks.stored[h].log...))
+		had := s.getCopy(h).Intersect(ids.NewRangeSet(s.getRequestSurvey(change).stored[h].log...))
 		had = had.Subtract(ids.NewSuffix(ids.Point{Position: s.getReplica(h).removalRequestedAt.saved}))
 		s.ledger.inherited = append(s.ledger.inherited, inheritedClaim{listClaims(configuration, member)[1], member.Name, had})
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"sort"
 	"time"
 
@@ -41,8 +42,13 @@ func (s *logSimulation) getMemberHost(id ids.MemberID) *host {
 	return s.hostsByAddress[s.getNewest().FindMember(id).Address]
 }
 
+// encodeConfiguration omits the cluster's record unless that changes with the log's.
 func encodeConfiguration(configuration *topology.View) []byte {
-	encoded, err := json.Marshal([]any{configuration.Cluster, configuration.Configuration})
+	records := []any{&configuration.Configuration}
+	if configuration.Log == ids.DefaultLog {
+		records = append(records, &configuration.Cluster)
+	}
+	encoded, err := json.Marshal(records)
 	if err != nil {
 		panic(err)
 	}
@@ -52,22 +58,21 @@ func encodeConfiguration(configuration *topology.View) []byte {
 func (w *witnessShell) checkState() {
 	s, current := w.sim.defaultLog, w.core.GetConfiguration()
 	if current != w.configuration {
-		w.observeSilence() // The last vote of an epoch may end it within one step.
-		for _, entry := range w.core.GetHistory() {
-			if entry.Epoch > s.getNewest().Epoch {
-				s.recordEpoch(entry)
-			}
-		}
+		w.observeSilence()
 		s.checkConfiguration(w.process, current)
 		w.configuration, s.getReplica(w.host).appliedEpoch = current, current.Epoch
 	}
+	w.refreshRecords()
 	w.observeSilence()
 }
 
-// checkConfiguration requires that there is one configuration for each epoch.
+// checkConfiguration requires that there is one configuration for each epoch, and one record for each epoch of the cluster.
 func (s *logSimulation) checkConfiguration(holder *process, actual *topology.View) {
-	if actual.Epoch > s.getNewest().Epoch {
-		s.fail(checkEpochs, "%s holds epoch %d, which no witness has committed", holder.boot, actual.Epoch)
+	if actual.Log != s.id {
+		s.fail(checkIsolation, "%s holds the record of log %d", holder.boot, actual.Log)
+	}
+	if actual.Epoch > s.getNewest().Epoch || actual.ClusterEpoch > s.getCluster().ClusterEpoch {
+		s.fail(checkEpochs, "%s holds epoch %d and cluster epoch %d, which no witness has committed", holder.boot, actual.Epoch, actual.ClusterEpoch)
 	}
 	if s.checkedConfigurations[actual] {
 		return
@@ -75,13 +80,22 @@ func (s *logSimulation) checkConfiguration(holder *process, actual *topology.Vie
 	if expected, encoded := s.listEpochsFrom(actual.Epoch)[0].encoded, encodeConfiguration(actual); !bytes.Equal(encoded, expected) {
 		s.fail(checkEpochs, "%s holds a second configuration for epoch %d:\n%s\nexpected\n%s", holder.boot, actual.Epoch, encoded, expected)
 	}
+	if s.id != ids.DefaultLog && !actual.Equal(&s.defaultLog.getConfiguration(ids.Epoch(actual.ClusterEpoch)).Cluster) {
+		s.fail(checkEpochs, "%s holds a second record for cluster epoch %d: %+v", holder.boot, actual.ClusterEpoch, actual.Cluster)
+	}
 	s.checkedConfigurations[actual] = true
 }
 
-// recordEpoch replays a history entry, since a witness may apply several in one step.
-func (s *logSimulation) recordEpoch(entry topology.HistoryEntry) {
+// recordEpoch replays a history entry. An adoption must continue the newest epoch, whichever the witnesses had kept.
+func (s *logSimulation) recordEpoch(applied *topology.View, entry topology.HistoryEntry) {
 	previous, change := s.epochs[len(s.epochs)-1], entry.Change
-	next, err := topology.Apply(previous.configuration, change)
+	next, err := topology.Apply(topology.NewView(&s.getCluster().Cluster, &previous.configuration.Configuration), change)
+	if change.Kind == topology.KindAdopt {
+		next, err = applied, nil
+		if applied.Term != previous.configuration.Term || !slices.Equal(applied.CommitSet, previous.configuration.CommitSet) {
+			s.fail(checkEpochs, "epoch %d adopts term %d and the commit set %v, which are not the newest", entry.Epoch, applied.Term, applied.CommitSet)
+		}
+	}
 	if err != nil || next.Epoch != entry.Epoch {
 		s.fail(checkEpochs, "epoch %d (%s) does not follow from epoch %d: %v", entry.Epoch, entry.Summary, previous.configuration.Epoch, err)
 	}
@@ -107,6 +121,7 @@ func (s *logSimulation) recordEpoch(entry topology.HistoryEntry) {
 		s.recordOverride(change)
 	}
 	s.checkCommitSet()
+	s.checkNodes()
 	s.onMilestone()
 }
 
@@ -166,13 +181,14 @@ func (s *logSimulation) checkAppointment(previous *epoch, next *topology.View, c
 	}
 	primary := s.findOpening(before.Primary())
 	voterCount, voteCount := 0, 0
-	for _, witness := range before.Witnesses {
+	hasStopped := primary != nil && primary.hasEnded || !s.getMemberHost(before.Primary().Member).isRunningAs(before.Primary().Boot)
+	for _, witness := range s.getCluster().Witnesses {
 		if witness.Learner {
 			continue
 		}
 		voterCount++
 		voter := s.getReplica(s.hostsByAddress[witness.Address])
-		isJustified := primary == nil || primary.hasEnded || voter.doubtedEpoch >= before.Epoch
+		isJustified := hasStopped || voter.doubtedEpoch >= before.Epoch
 		for _, vote := range change.Evidence.Votes {
 			if vote.Witness == witness.ID && vote.Epoch == before.Epoch && isJustified {
 				voteCount++
@@ -189,33 +205,65 @@ func (s *logSimulation) checkAppointment(previous *epoch, next *topology.View, c
 	}
 }
 
-// probeObservation is the simulator's own record of a witness's probes in one term.
+// probeObservation is the simulator's own record of a witness's probes in one term of one log.
 type probeObservation struct {
 	term        ids.Term
+	primary     topology.Process
 	firstCount  uint64
 	answeredAt  time.Time
 	isUnhealthy bool
 }
 
-func (w *witnessShell) observeProbe(probe *wire.Probe) {
-	if isOwn := probe.Nonce.Boot == w.boot; isOwn && w.probes.term != w.configuration.Term {
-		w.probes = probeObservation{term: w.configuration.Term, firstCount: probe.Nonce.Count, answeredAt: w.readClock()}
+// refreshRecords finds the records that the witness has from its disk or from a snapshot.
+func (w *witnessShell) refreshRecords() {
+	if w.configuration != nil {
+		w.records[ids.DefaultLog] = w.configuration
+	}
+	for _, s := range w.sim.logs[1:] {
+		if known := w.records[s.id]; known == nil || known.Epoch < s.getNewest().Epoch {
+			if w.records[s.id] = w.core.FindLogByID(s.id); w.records[s.id] == nil {
+				delete(w.records, s.id)
+			}
+		}
+	}
+}
+
+func (w *witnessShell) observeProbe(target wire.Endpoint, probe *wire.Probe) {
+	for id, record := range w.records {
+		isToPrimary := probe.Nonce.Boot == w.boot && record.FindMember(record.Primary().Member).Address == target.Address
+		if observed := w.probes[id]; isToPrimary && (observed == nil || observed.term != record.Term) {
+			w.probes[id] = &probeObservation{term: record.Term, primary: record.Primary(), firstCount: probe.Nonce.Count, answeredAt: w.readClock()}
+		}
 	}
 }
 
 func (w *witnessShell) observeProbeReply(reply *wire.ProbeReply) {
-	isCurrent := reply.Nonce.Boot == w.boot && w.probes.term != 0 && reply.Nonce.Count >= w.probes.firstCount
-	if reported := reply.FindReport(ids.DefaultLog); isCurrent && reported.Report.Process.IsSameOpening(w.configuration.Primary()) {
-		w.probes.answeredAt, w.probes.isUnhealthy = w.readClock(), !reported.Report.Healthy
+	for id, observed := range w.probes {
+		if reply.Nonce.Boot != w.boot || reply.Nonce.Count < observed.firstCount || reply.Boot != observed.primary.Boot {
+			continue
+		}
+		observed.answeredAt = w.readClock()
+		if reported := reply.FindReport(id); reported != nil {
+			observed.isUnhealthy = !reported.Report.Healthy || !reported.Report.Process.IsSameOpening(observed.primary)
+		} else if !reply.HasMoreUnfitLogs && !slices.Contains(reply.UnfitLogs, id) {
+			observed.isUnhealthy = false
+		}
 	}
 }
 
 // observeSilence records the epochs in which the witness may vote against a
 // primary that is still running.
 func (w *witnessShell) observeSilence() {
-	if current := w.configuration; current != nil && w.probes.term == current.Term && current.Term != 0 &&
-		(w.probes.isUnhealthy || w.readClock().Sub(w.probes.answeredAt) >= current.FailureTimeout) {
-		voter := w.sim.defaultLog.getReplica(w.host)
-		voter.doubtedEpoch = max(voter.doubtedEpoch, current.Epoch)
+	if w.configuration == nil {
+		return
+	}
+	now := w.readClock()
+	for _, s := range w.sim.logs {
+		observed, record := w.probes[s.id], w.records[s.id]
+		if observed != nil && record != nil && observed.term == record.Term &&
+			(observed.isUnhealthy || now.Sub(observed.answeredAt) >= w.configuration.FailureTimeout) {
+			voter := s.getReplica(w.host)
+			voter.doubtedEpoch = max(voter.doubtedEpoch, record.Epoch)
+		}
 	}
 }

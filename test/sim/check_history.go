@@ -99,7 +99,7 @@ func (s *logSimulation) isCovered(configuration *topology.View, member *topology
 // checkShorterWindow runs when a change of a member is committed. The disks are
 // those of the time of the request, and the members those of the commit.
 func (s *logSimulation) checkShorterWindow(previous, next *topology.View, change topology.Change) {
-	survey := s.operations[change.Request].disks
+	survey := s.getRequestSurvey(change)
 	s.checkHiddenRecords(previous, next, change)
 	last := s.findLastCopy(previous, change.Name, survey)
 	if last == nil {
@@ -123,7 +123,7 @@ func (s *logSimulation) checkShorterWindow(previous, next *topology.View, change
 // members may store its records, in the segment of the trim offset, but they do not serve those.
 func (s *logSimulation) checkHiddenRecords(previous, next *topology.View, change topology.Change) {
 	outlastsTrim := func(member topology.Member) bool { return member.History != nil && !member.History.UntilTrim }
-	subject, survey := previous.FindMemberByName(change.Name), s.operations[change.Request].disks
+	subject, survey := previous.FindMemberByName(change.Name), s.getRequestSurvey(change)
 	if change.AllowHistoryLoss || previous.TrimOffset == previous.ForcedTrimOffset || subject.Retiring ||
 		!outlastsTrim(*subject) || slices.ContainsFunc(next.Members, outlastsTrim) {
 		return

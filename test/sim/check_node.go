@@ -45,6 +45,7 @@ type nodeObservation struct {
 // every saved batch that it had reported durable.
 func (n *nodeShell) checkRecovery() {
 	s, disk, state := n.sim, n.getDisk(), n.log.GetState()
+	disk.isDeleting = false
 	n.epochAtStart, n.first, n.quarantineCount = s.getNewest().Epoch, state.First.Position, n.countQuarantines()
 	if n.tip = s.batches[batchKey{state.End.Position, state.LastChecksum}]; n.tip == nil && state.End.Position > 0 {
 		s.fail(checkRecovery, "%s recovered a log that ends at %+v, which no primary wrote", n.boot, state.End)
@@ -166,6 +167,9 @@ func (n *nodeShell) observeLog(state wal.State) {
 		n.durable = n.tip.findPrefix(state.Durable.Position)
 	}
 	disk := n.getDisk()
+	if n.durable != disk.durable && n.durable != nil && n.durable.hasPrefix(disk.durable) {
+		disk.writtenIn = n.getEpoch()
+	}
 	disk.durable = n.durable
 	if tip := s.getNewestTimeline().getTip(); disk.hasRegressed && tip != nil && n.isReadable && n.durable.hasPrefix(tip) &&
 		isActive(s.findMember(n.host)) && !n.replica.hasFlippedBit() {
@@ -309,7 +313,7 @@ func (n *nodeShell) checkStaleness(view *readview.View) {
 // checkBackgroundError fails on an error that no injected fault explains. The
 // real shell logs it and goes on.
 func (n *nodeShell) checkBackgroundError(err error) {
-	if err != nil && !n.hasEnded && !n.hasSeenIOError && !isNoSpace(err) && !errors.Is(err, wal.ErrDamaged) {
+	if err != nil && !n.hasEnded && !n.hasSeenFailure() && !isNoSpace(err) && !errors.Is(err, wal.ErrDamaged) {
 		n.sim.fail(checkNoHalt, "background work of %s failed: %v", n.boot, err)
 	}
 }

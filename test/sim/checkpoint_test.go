@@ -13,16 +13,17 @@ import (
 // addIdleProducers makes producerCount producers append one record each. None is released, as with HTTP writers.
 func (c *scenario) addIdleProducers(producerCount int) {
 	primary := c.n1.getNode()
-	session := &nodeSession{node: primary, socket: &socket{isClosed: true}}
+	session := &nodeSession{shell: primary.hostShell, sim: c.logSimulation, socket: &socket{isClosed: true}}
 	for index := range producerCount {
 		id := ids.ProducerID{len(ids.ProducerID{}) - 1: 1}
 		binary.LittleEndian.PutUint64(id[:], uint64(index))
 		data := binary.LittleEndian.AppendUint32(nil, uint32(len(c.calls)))
 		c.calls = append(c.calls, &call{
-			index: len(c.calls), records: [][]byte{data}, expectedOffset: wire.AnyOffset, timeline: c.getNewestTimeline(), isComplete: true,
+			index: len(c.calls), log: c.logSimulation, records: [][]byte{data}, expectedOffset: wire.AnyOffset,
+			timeline: c.getNewestTimeline(), isComplete: true,
 		})
 		payload := record.Payload(nil).AppendRecord(data)
-		session.serveAppend(wire.Append{
+		session.serveAppend(primary, wire.Append{
 			Producer: id, Sequence: 1, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Checksum: payload.ComputeChecksum(), Payload: payload,
 		})
 		if index%1000 == 0 {

@@ -21,11 +21,11 @@ const dataDirectory = "/data"
 // disk is a host's volume, and what the simulator knows about its content.
 type disk struct {
 	memory *vfs.Memory
-	logs   map[*logSimulation]*diskLog
+	// id is the one that its last process had.
+	id   ids.DiskID
+	logs map[*logSimulation]*diskLog
 	// hasWitnessRegressed is diskLog.hasRegressed for the file of a witness.
 	hasWitnessRegressed bool
-	// secondLog is nil while its content is unknown.
-	secondLog *secondLogContent
 	// hasFailedSync is set while reads may show writes that the device lacks.
 	hasFailedSync bool
 	// isOvercommitted is set while another program has taken the reserve too.
@@ -61,8 +61,9 @@ func (h *host) newDisk() *disk {
 func (h *host) saveImage() {
 	image := &disk{memory: h.disk.memory.Clone(h.streams.disk.random.Uint64()), syncFactor: 1, logs: map[*logSimulation]*diskLog{}}
 	for owner, stored := range h.disk.logs {
-		image.logs[owner] = &diskLog{disk: image, id: owner.id, durable: stored.durable, flips: slices.Clone(stored.flips)}
+		image.logs[owner] = &diskLog{disk: image, id: owner.id, durable: stored.durable, writtenIn: stored.writtenIn, flips: slices.Clone(stored.flips)}
 	}
+	image.id = h.disk.id
 	image.memory.Crash()
 	if h.kind == kindNode {
 		image.memory.SetCapacity(h.sim.diskBytes)
@@ -147,7 +148,7 @@ func (h *host) flipBit(path string, bitIndex int64) {
 		return
 	}
 	h.sim.trace(h, "bit %d of byte %d of %s flips", bitIndex%8, bitIndex/8, path)
-	d.secondLog, d.hasWitnessRegressed = nil, h.kind == kindWitness
+	d.hasWitnessRegressed = h.kind == kindWitness
 	flip := bitFlip{path: path, offset: bitIndex / 8, value: byte(d.readByte(path, bitIndex/8))}
 	flip.original = flip.value ^ 1<<(bitIndex%8)
 	replicas := h.listReplicas()
@@ -167,9 +168,13 @@ type diskFaults struct {
 	crashCountdown int
 	// failingOperation, if set, makes the next such call return EIO.
 	failingOperation vfs.Operation
+	// failingLog, if set, limits failingOperation to the files of that log.
+	failingLog *logSimulation
 	// refusesMetadata makes every write of the metadata file return EIO.
 	refusesMetadata bool
+	// hasSeenIOError covers the files of a witness, of the default log and of the store, and logsWithIOError the others.
 	hasSeenIOError  bool
+	logsWithIOError map[ids.LogID]bool
 	// awaitSync, if set, suspends the caller of a sync until the device is done.
 	awaitSync func()
 }
@@ -188,15 +193,19 @@ func (p *process) interceptDiskCall(operation vfs.Operation, path string) error 
 			p.crash()
 		}
 	}
+	if !p.hasEnded && p.host.kind == kindNode {
+		p.observeDiskCall(operation, path)
+	}
 	switch {
 	case p.hasEnded:
 		return fs.ErrClosed // The rest of the step must leave no trace.
 	case p.refusesMetadata && operation == vfs.OperationWrite && strings.HasPrefix(filepath.Base(path), wal.MetadataName):
 		p.hasSeenIOError = true
 		return syscall.EIO
-	case operation == p.failingOperation:
+	case operation == p.failingOperation && (p.failingLog == nil || p.failingLog.getDisk(p.host).ownsFile(path)):
 		p.sim.trace(p.host, "EIO at: %s %s", operation, path)
-		p.failingOperation, p.hasSeenIOError = "", true
+		p.failingOperation, p.failingLog = "", nil
+		p.recordIOError(path)
 		p.host.disk.hasFailedSync = p.host.disk.hasFailedSync || operation == vfs.OperationSync
 		return syscall.EIO
 	default:
@@ -204,13 +213,21 @@ func (p *process) interceptDiskCall(operation vfs.Operation, path string) error 
 	}
 }
 
+func (p *process) recordIOError(path string) {
+	for _, s := range p.sim.logs[1:] {
+		if d := s.getDisk(p.host); path == d.getDirectory() || d.ownsFile(path) {
+			p.logsWithIOError[s.id] = true
+			return
+		}
+	}
+	p.hasSeenIOError = true
+}
+
 // isExplainedByDisk reports whether the process may exit with err.
 func (p *process) isExplainedByDisk(err error) bool {
 	isStarting := p.shell == nil
 	if errors.Is(err, wal.ErrDamaged) && !isStarting && !p.hasSeenIOError {
-		return slices.ContainsFunc(p.nodes, func(n *nodeShell) bool {
-			return n.getDisk().hasRegressed && n.isInCommitSet(n.core.GetView()) // It must give up its boot ID before its log.
-		})
+		return p.nodes[0].isExplainedByDamage(err)
 	}
 	return p.hasSeenIOError || isNoSpace(err) && isStarting && p.host.disk.isOvercommitted
 }

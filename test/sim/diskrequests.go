@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
@@ -31,7 +32,7 @@ type flusher struct {
 
 func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 	if request.Kind == replication.DiskJournal {
-		n.startJournalWrite(request)
+		n.queueJournalWrite(request)
 		return
 	}
 	if request.Kind <= replication.DiskRepair {
@@ -60,8 +61,18 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 	}
 }
 
-// startJournalWrite lets time pass between the write and its sync, in which a crash may tear it.
-func (n *nodeShell) startJournalWrite(request *replication.DiskRequest) {
+// journalQueue holds the writes of the journal in order of arrival. The first writingCount are being written, as one.
+type journalQueue struct {
+	journalRequests []journalRequest
+	writingCount    int
+}
+
+type journalRequest struct {
+	*replication.DiskRequest
+	source *nodeShell
+}
+
+func (n *nodeShell) queueJournalWrite(request *replication.DiskRequest) {
 	if n.isJournaling || n.isWriting && (n.flush == nil || n.flush.Kind != replication.DiskStore) {
 		n.sim.fail(checkDurable, "%s writes to its journal during another write", n.boot)
 	}
@@ -70,34 +81,49 @@ func (n *nodeShell) startJournalWrite(request *replication.DiskRequest) {
 	if n.sim.count("log was journaled"); n.isInsideFlush {
 		n.sim.count("log was journaled during a flush")
 	}
-	write, second := request.Journal, n.startSecondLogWrite()
-	isJoined := second != nil && write.Join(second)
-	if isJoined {
-		n.sim.count("two logs shared a journal write")
+	n.journalRequests = append(n.journalRequests, journalRequest{request, n})
+}
+
+// startJournalWrite lets time pass between the write and its sync, in which a crash may tear it.
+func (p *hostShell) startJournalWrite() {
+	if p.writingCount > 0 || len(p.journalRequests) == 0 || p.hasEnded {
+		return
 	}
-	n.scheduleSoon(func() {
-		n.awaitRequest(request, func() {
+	first := p.journalRequests[0]
+	write := first.Journal
+	for p.writingCount = 1; p.writingCount < len(p.journalRequests) && write.Join(p.journalRequests[p.writingCount].Journal); {
+		p.sim.count("two logs shared a journal write")
+		p.writingCount++
+	}
+	p.scheduleSoon(func() {
+		first.source.awaitRequest(first.DiskRequest, func() {
 			_, err := write.File.WriteAt(write.Data, write.Offset)
-			n.schedule(n.drawSyncDuration(), func() {
-				n.awaitDisk(func() {
+			p.schedule(p.drawSyncDuration(), func() {
+				p.awaitDisk(func() {
 					if err == nil {
 						err = write.File.Sync()
 					}
-					if request.Err = write.Finish(err); isJoined {
-						n.finishSecondLogWrite(second, err)
-					} else if second != nil {
-						n.finishSecondLogWrite(second, second.WriteAndSync())
-					}
-					n.scheduleSoon(func() { n.completeDiskRequest(request) })
+					p.finishJournalWrite(err)
 				})
 			})
 		})
 	})
 }
 
-func (n *nodeShell) drawSyncDuration() time.Duration {
-	duration := n.host.streams.disk.drawDuration(n.sim.syncLatency/2, 2*n.sim.syncLatency)
-	return n.host.disk.extraSyncLatency + time.Duration(n.host.disk.syncFactor)*duration
+func (p *hostShell) finishJournalWrite(err error) {
+	if !isNoSpace(err) { // The journal is that of all logs.
+		p.exitOnError(err)
+	}
+	for _, request := range p.journalRequests[:p.writingCount] {
+		request.Err = request.Journal.Finish(err)
+		request.source.scheduleSoon(func() { request.source.completeDiskRequest(request.DiskRequest) })
+	}
+	p.journalRequests, p.writingCount = slices.Delete(p.journalRequests, 0, p.writingCount), 0
+}
+
+func (p *hostShell) drawSyncDuration() time.Duration {
+	duration := p.host.streams.disk.drawDuration(p.sim.syncLatency/2, 2*p.sim.syncLatency)
+	return p.host.disk.extraSyncLatency + time.Duration(p.host.disk.syncFactor)*duration
 }
 
 // awaitRequest is awaitDisk for the start of request.
@@ -110,9 +136,9 @@ func (n *nodeShell) awaitRequest(request *replication.DiskRequest, run func()) {
 }
 
 // awaitDisk calls run once the disk does not hang.
-func (n *nodeShell) awaitDisk(run func()) {
-	if remaining := n.host.disk.hungUntil - n.sim.now; remaining > 0 {
-		n.schedule(min(remaining, 100*time.Millisecond), func() { n.awaitDisk(run) })
+func (p *hostShell) awaitDisk(run func()) {
+	if remaining := p.host.disk.hungUntil - p.sim.now; remaining > 0 {
+		p.schedule(min(remaining, 100*time.Millisecond), func() { p.awaitDisk(run) })
 	} else {
 		run()
 	}
@@ -123,11 +149,11 @@ func (n *nodeShell) executeDiskRequest(request *replication.DiskRequest) {
 		n.schedule(n.drawSyncDuration(), func() { n.awaitDisk(func() { n.executeDiskRequest(request) }) })
 		return
 	}
-	if request.Kind == replication.DiskDiscard && n.crash == nil && n.sim.drawChance(n.sim.truncationCrashRate) {
-		n.armTruncationCrash()
-		defer n.disarmTruncationCrash()
+	if request.Kind == replication.DiskDiscard {
+		n.runWithCrashes("crash during a truncation", func() { request.Execute(&n.disk) })
+	} else {
+		request.Execute(&n.disk)
 	}
-	request.Execute(&n.disk)
 	if request.Kind == replication.DiskDiscard && isNoSpace(request.Err) {
 		n.sim.count("discard lacked space")
 	}
@@ -137,19 +163,22 @@ func (n *nodeShell) executeDiskRequest(request *replication.DiskRequest) {
 	n.schedule(n.drawSyncDuration(), func() { n.completeDiskRequest(request) })
 }
 
-// armTruncationCrash crashes later in each attempt, so that every call is reached,
-// however many a truncation makes, and so that one attempt completes.
-func (n *nodeShell) armTruncationCrash() {
-	n.sim.armCrash(n.process, 12)
-	n.crashCountdown += n.host.disk.truncationCrashIndex
-	n.host.disk.truncationCrashIndex = n.crashCountdown
-}
-
-func (n *nodeShell) disarmTruncationCrash() {
-	if n.crash = nil; n.hasEnded {
-		n.sim.count("crash during a truncation")
+// runWithCrashes crashes later in each attempt, so that every call is reached,
+// however many run makes, and so that one attempt completes.
+func (p *hostShell) runWithCrashes(state string, run func()) {
+	if p.crash != nil || !p.sim.drawChance(p.sim.truncationCrashRate) {
+		run()
+		return
+	}
+	d := p.host.disk
+	p.sim.armCrash(p.process, 12)
+	p.crashCountdown += d.truncationCrashIndex
+	d.truncationCrashIndex = p.crashCountdown
+	run()
+	if p.crash = nil; p.hasEnded {
+		p.sim.count(state)
 	} else {
-		n.host.disk.truncationCrashIndex = 0
+		d.truncationCrashIndex = 0
 	}
 }
 

@@ -38,6 +38,9 @@ func (s *simulation) mayDestroyData(faultTarget *host) bool {
 
 // mayDestroyReplica is mayDestroyData for this log alone.
 func (s *logSimulation) mayDestroyReplica(faultTarget *host) bool {
+	if s.isDeleted() {
+		return true
+	}
 	if s.mayHaveSingleCopy {
 		return false // Any node may yet be the whole commit set.
 	}

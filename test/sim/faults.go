@@ -14,6 +14,11 @@ type action struct {
 	run  func(*logSimulation)
 }
 
+// runOnDefaultLog is for an action that concerns the whole cluster.
+func runOnDefaultLog(run func(*logSimulation)) func(*logSimulation) {
+	return func(s *logSimulation) { run(s.defaultLog) }
+}
+
 // faultActions are all the faults. Each seed enables some.
 var faultActions = []action{
 	{"kill", func(s *logSimulation) { s.crashHost(s.drawServer(), (*host).killProcess) }},
@@ -45,7 +50,7 @@ var faultActions = []action{
 	{"outage beyond max_hold_bytes", (*logSimulation).outlastHold},
 	{"clock step", (*logSimulation).stepClock},
 	{"bit flip", (*logSimulation).injectBitFlip},
-	{"forged configuration", (*logSimulation).forgeConfigurations},
+	{"forged configuration", runOnDefaultLog((*logSimulation).forgeConfigurations)},
 	{"site loss and override", (*logSimulation).loseSite},
 }
 
@@ -330,7 +335,8 @@ func (s *logSimulation) injectBitFlip() {
 	}
 	path := drawElement(s.random, paths...)
 	usedBytes := faultTarget.disk.measureUsedBytes(path)
-	if usedBytes == 0 || !s.mayDestroyData(faultTarget) {
+	if isWitness := faultTarget.kind == kindWitness; usedBytes == 0 || isWitness && !s.mayDestroyWitnessData(faultTarget) ||
+		!isWitness && !s.mayDestroyReplica(faultTarget) {
 		return
 	}
 	if faultTarget.kind == kindWitness {

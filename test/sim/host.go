@@ -104,6 +104,8 @@ func (h *host) getSeeds() []wire.Endpoint {
 
 func (h *host) isRunning() bool { return h.process != nil && !h.process.hasEnded }
 
+func (h *host) isRunningAs(boot ids.BootID) bool { return h.isRunning() && h.process.boot == boot }
+
 // getShell returns the running data node, or nil.
 func (h *host) getShell() *hostShell {
 	if !h.isRunning() {
@@ -169,6 +171,7 @@ func (h *host) launchProcess() {
 	h.isPoweredOff = false
 	h.startCount++
 	p := &process{sim: s, host: h, startedAt: s.now, boot: ids.BootID(fmt.Sprintf("%s#%d", h.label, h.startCount))}
+	p.logsWithIOError = map[ids.LogID]bool{}
 	p.clockOffset = s.drawDuration(-s.maxClockOffset, s.maxClockOffset)
 	p.driftPPM = s.random.Int64N(2*s.maxDriftPPM+1) - s.maxDriftPPM
 	h.process = p

@@ -20,8 +20,7 @@ type hostShell struct {
 	// hasEvents is set when hostCore has given a replica an event.
 	hasEvents bool
 	networkScheduler
-	// secondLog is nil unless parameters.hasSecondLog.
-	secondLog *wal.Log
+	journalQueue
 }
 
 func startHostShell(started *process) (err error) {
@@ -36,12 +35,7 @@ func startHostShell(started *process) (err error) {
 	if err != nil || p.hasEnded {
 		return err
 	}
-	if s.hasSecondLog {
-		if err := p.openSecondLog(); err != nil || p.hasEnded {
-			return err
-		}
-		p.repeat(300*time.Millisecond, func() { p.nodes[0].changeSecondLog() })
-	}
+	p.host.disk.id = p.storage.Identities.GetDiskID()
 	p.scheduler = traffic.NewScheduler(traffic.Network)
 	logs, err := p.storage.LoadLogs(p.boot)
 	if err != nil || p.hasEnded {
@@ -59,9 +53,12 @@ func startHostShell(started *process) (err error) {
 		},
 		Seeds:    p.host.getSeeds(),
 		Activate: func(*hostcore.Replica) { p.hasEvents = true },
-	}, selectElements(logs, func(log hostcore.StoredLog) bool { return log.ID != secondLogID }), p.readClock())
+	}, logs, p.readClock())
 	p.handleCoreOutput()
 	p.repeat(replication.TickInterval, p.tickCore)
+	if s.suspendsLogs {
+		p.repeat(300*time.Millisecond, p.suspendLogs)
+	}
 	p.shell = p
 	return nil
 }
@@ -96,17 +93,25 @@ func (p *hostShell) handleCoreOutput() {
 	}
 }
 
-// executeJob is one step, in any call of which the process may crash. It uses the timing of the default log's disk requests.
+// executeJob is one step, in any call of which the process may crash.
 func (p *hostShell) executeJob(job *hostcore.Job) {
-	first := p.nodes[0]
-	first.awaitDisk(func() {
-		if first.isInsideFlush { // The store's first job waits for a mutex that the suspended flush holds.
-			p.schedule(first.drawSyncDuration(), func() { p.executeJob(job) })
+	p.awaitDisk(func() {
+		if p.nodes[0].isInsideFlush { // The store's first job waits for a mutex that the suspended flush holds.
+			p.schedule(p.drawSyncDuration(), func() { p.executeJob(job) })
 			return
 		}
-		job.Execute(&p.storage)
-		p.schedule(first.drawSyncDuration(), func() { p.hostCore.HandleJob(p.readClock(), job) })
+		p.runWithCrashes("crash during a creation or deletion", func() { job.Execute(&p.storage) })
+		p.schedule(p.drawSyncDuration(), func() { p.hostCore.HandleJob(p.readClock(), job) })
 	})
+}
+
+// suspendLogs closes the files of the logs that have stored everything, as package node does for idle ones.
+func (p *hostShell) suspendLogs() {
+	for _, n := range p.listOpenNodes() {
+		if state := n.log.GetState(); state.Stored == state.End && !n.isInsideFlush {
+			n.checkBackgroundError(n.log.Suspend())
+		}
+	}
 }
 
 // listOpenNodes returns the replicas that are running.
@@ -146,10 +151,12 @@ func (p *hostShell) finishStep() {
 			p.handleCoreOutput()
 		}
 	}
+	p.startJournalWrite()
 }
 
 func (p *hostShell) releaseResources() {
 	for _, n := range p.nodes {
-		n.releaseResources()
+		n.stopFlusher()
 	}
+	_ = p.storage.Store.Close() // Its files were closed when the process ended.
 }

@@ -26,11 +26,12 @@ func getLinkEnd(link *replication.Link) *linkEnd { return link.Connection.(*link
 func (n *nodeShell) dialLink(link *replication.Link) {
 	local := &linkEnd{node: n, link: link}
 	link.Connection, link.Window.Credit = local, &traffic.Credit{LimitBytes: n.sim.creditBytes}
-	local.socket = n.dial(link.Peer, n.sim, local, func(remote *nodeShell, accepted *socket) socketHandler {
+	local.socket = n.dial(link.Peer, local, n.sim.acceptAtReplica(func(remote *nodeShell, accepted *socket) socketHandler {
 		end := &linkEnd{node: remote, socket: accepted, isConnected: true}
 		end.link = remote.core.Accept(n.host.Name, end)
 		return end
-	})
+	}))
+	local.socket.node = n
 }
 
 // acceptDeadLink returns a link whose frames reach nobody.

@@ -56,6 +56,24 @@ func (s *simulation) findLog(id ids.LogID) *logSimulation {
 	return nil
 }
 
+func (s *logSimulation) String() string {
+	return fmt.Sprintf("log %s/%d", s.getNewest().GetName(), s.id%1000)
+}
+
+func (s *logSimulation) isDeleted() bool { return s.getNewest().IsDeleted }
+
+func (s *simulation) listLiveLogs() []*logSimulation {
+	return selectElements(s.logs, func(log *logSimulation) bool { return !log.isDeleted() })
+}
+
+// trace is simulation.trace with the name of the log.
+func (s *logSimulation) trace(h *host, format string, arguments ...any) {
+	if s.output != nil && s.id != ids.DefaultLog {
+		format = s.String() + ": " + format
+	}
+	s.simulation.trace(h, format, arguments...)
+}
+
 // getCluster returns the newest configuration of the default log, which has every node and witness.
 func (s *simulation) getCluster() *topology.View { return s.defaultLog.getNewest() }
 

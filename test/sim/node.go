@@ -62,6 +62,12 @@ func (p *hostShell) openNode(opened *hostcore.Replica) {
 func (n *nodeShell) close() {
 	n.hasEnded = true
 	n.stopFlusher()
+	for _, f := range n.fetchers {
+		f.close()
+	}
+	for _, open := range selectElements(n.sockets, func(open *socket) bool { return open.node == n }) {
+		open.close()
+	}
 }
 
 // bindEvent returns an event that does nothing once the replica is closed.
@@ -100,11 +106,6 @@ func (n *nodeShell) tick() {
 	}
 }
 
-func (n *nodeShell) releaseResources() {
-	n.stopFlusher()
-	_ = n.log.Close() // Its files were closed when the process ended.
-}
-
 func (n *nodeShell) handleReady() {
 	ready := &n.ready
 	defer ready.Reset()
@@ -112,8 +113,8 @@ func (n *nodeShell) handleReady() {
 	n.hostCore.HandleOutput(n.readClock(), n.opened, ready)
 	if n.sim.id == ids.DefaultLog {
 		n.exitOnError(ready.Halt)
-	} else if ready.Halt != nil && !n.isExplainedByDisk(ready.Halt) {
-		n.sim.fail(checkNoHalt, "log %d on %s halted: %v", n.sim.id, n.boot, ready.Halt)
+	} else if ready.Halt != nil && !n.isStopped {
+		n.checkHalt(ready.Halt)
 	}
 	if n.hasEnded {
 		return
@@ -152,6 +153,22 @@ func (n *nodeShell) handleReady() {
 			n.checkOffsetAnswer(result.Caller.(offsetQuery), "bounds", result.Bounds.SavedOffset)
 		}
 	}
+}
+
+// checkHalt requires a fault of this log's own files, or of those that all logs share.
+func (n *nodeShell) checkHalt(err error) {
+	if !n.hasEnded && !n.hasSeenFailure() && !n.isExplainedByDamage(err) {
+		n.sim.fail(checkNoHalt, "the replica on %s halted: %v", n.boot, err)
+	}
+	n.sim.count("replica halted")
+}
+
+// hasSeenFailure reports whether an I/O error may have struck the replica in this process.
+func (n *nodeShell) hasSeenFailure() bool { return n.hasSeenIOError || n.logsWithIOError[n.sim.id] }
+
+// isExplainedByDamage is true for a replica that must give up its opening before its log.
+func (n *nodeShell) isExplainedByDamage(err error) bool {
+	return errors.Is(err, wal.ErrDamaged) && n.getDisk().hasRegressed && n.isInCommitSet(n.core.GetView())
 }
 
 func (n *nodeShell) getStatus() wire.NodeStatus { return n.core.GetStatus(n.readClock()) }

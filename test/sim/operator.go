@@ -39,7 +39,7 @@ func (o *operation) isDenied() bool {
 
 // submitChange sends a change to a running witness.
 func (s *logSimulation) submitChange(target *host, change topology.Change) *operation {
-	change.Request, change.Actor = ids.RequestID("request-"+strconv.Itoa(len(s.operations))), "operator"
+	change.Log, change.Request, change.Actor = s.id, ids.RequestID("request-"+strconv.Itoa(len(s.operations))), "operator"
 	submitted := &operation{change: change, disks: s.surveyDisks()}
 	s.operations[change.Request] = submitted
 	s.submitOperation(target, submitted)
@@ -65,7 +65,9 @@ func (s *logSimulation) submitOperation(target *host, submitted *operation) {
 }
 
 func (s *logSimulation) checkAnswer(w *witnessShell, answered *operation, epochAtStart ids.Epoch) {
-	if current := answered.result.Current; current != nil {
+	if current := answered.result.Current; current != nil && answered.change.Kind == topology.KindCreateLog {
+		s.checkCreationAnswer(w, answered, current)
+	} else if current != nil {
 		s.checkConfiguration(w.process, current)
 		if current.Epoch < epochAtStart {
 			s.fail(checkOperators, "%s answered from epoch %d a request that was made in epoch %d", w.boot, current.Epoch, epochAtStart)
@@ -87,10 +89,22 @@ func (s *logSimulation) checkOperation(change topology.Change) {
 		return
 	}
 	requested := s.operations[change.Request]
-	if requested == nil || requested.isCommitted || requested.isDenied() {
-		s.fail(checkOperators, "%s (%s) was committed twice, after a refusal, or unasked", change.Request, change.Kind)
+	if requested == nil {
+		s.checkMove(change)
+		return
+	}
+	if requested.isCommitted || requested.isDenied() {
+		s.fail(checkOperators, "%s (%s) was committed twice, or after a refusal", change.Request, change.Kind)
 	}
 	requested.isCommitted = true
+}
+
+// getRequestSurvey returns what the nodes stored when change was requested. The witnesses' own changes take the present.
+func (s *logSimulation) getRequestSurvey(change topology.Change) diskSurvey {
+	if requested := s.operations[change.Request]; requested != nil {
+		return requested.disks
+	}
+	return s.surveyDisks()
 }
 
 func (s *simulation) drawRunningWitness() *host {
@@ -103,6 +117,9 @@ func (s *logSimulation) submitAnywhere(change topology.Change) {
 	target := s.drawRunningWitness()
 	if target == nil {
 		return
+	}
+	if change.IsClusterWide() || change.Key == "sync_eligible" {
+		s = s.defaultLog
 	}
 	change.AllowHistoryLoss = s.drawChance(0.3)
 	submitted := s.submitChange(target, s.attachCopies(change))
@@ -159,7 +176,7 @@ func (s *logSimulation) attachCopies(change topology.Change) topology.Change {
 
 // operatorActions are the actions that an operator may take. Each seed enables some.
 var operatorActions = []action{
-	{"add standby", (*logSimulation).addStandby},
+	{"add standby", runOnDefaultLog((*logSimulation).addStandby)},
 	{"remove member", func(s *logSimulation) { s.changeMember(topology.KindRemoveStandby, s.drawNode()) }},
 	{"resync member", func(s *logSimulation) { s.changeMember(topology.KindResyncStandby, s.drawNode()) }},
 	{"retire primary", func(s *logSimulation) { s.changeMember(topology.KindRemoveStandby, s.getPrimaryHost()) }},
@@ -170,8 +187,8 @@ var operatorActions = []action{
 	{"set policy", (*logSimulation).setPolicy},
 	{"trim", (*logSimulation).trimLog},
 	{"pause failover", (*logSimulation).pauseFailover},
-	{"add witness", (*logSimulation).addWitness},
-	{"remove witness", (*logSimulation).removeWitness},
+	{"add witness", runOnDefaultLog((*logSimulation).addWitness)},
+	{"remove witness", runOnDefaultLog((*logSimulation).removeWitness)},
 }
 
 func (s *logSimulation) changeMember(kind topology.Kind, target *host) {

@@ -20,12 +20,15 @@ type parameters struct {
 	ineligibleCount int
 	policy          topology.Policy
 	failureTimeout  time.Duration
+	// firstLogCount is how many further logs an operator creates at the start.
+	firstLogCount int
 	// ownWindows holds the history windows of the last nodes.
 	ownWindows []topology.HistoryWindow
 
 	cacheBytes, reserveBytes, diskBytes    int64
 	stripeBytes, creditBytes, journalBytes int64
-	hasSecondLog                           bool
+	// suspendsLogs makes the nodes close the files of each log that is not being written.
+	suspendsLogs bool
 	// forgedSegmentRate is the share of the segments in transfers whose last batch is replaced.
 	forgedSegmentRate                   float64
 	stateStorageInterval, scrubInterval time.Duration
@@ -95,7 +98,7 @@ func drawParameters(seed uint64) parameters {
 	p.witnessFaultShare = drawElement(s.random, 0, 0.2, 0.4, 0.8)
 	p.milestoneFaultRate = drawElement(s.random, 0, 0.1, 0.4)
 	p.restartsProcesses = true
-	p.hasSecondLog = p.journalBytes == 64<<10 && p.diskBytes == vfs.DefaultMemoryCapacity // A small disk is sized for one log.
+	p.suspendsLogs = p.journalBytes == 64<<10
 	if p.isEnabled("bit flip") {
 		p.scrubInterval = s.drawScale(100*time.Millisecond, 10*time.Second)
 	}

@@ -73,9 +73,10 @@ func (s *simulation) runPlan(plan *faultPlan) {
 func (s *simulation) scheduleAction(planned plannedAction) {
 	s.schedule(planned.Delay, func() {
 		if !s.isHealed {
-			s.trace(nil, "action: %s", planned.Action.name)
+			target := s.drawLog(deriveStream(planned.Seed, "log"))
+			target.trace(nil, "action: %s", planned.Action.name)
 			s.count("action: " + planned.Action.name)
-			s.runWithStream(deriveStream(planned.Seed, "action"), func() { planned.Action.run(s.defaultLog) })
+			s.runWithStream(deriveStream(planned.Seed, "action"), func() { planned.Action.run(target) })
 		}
 	})
 }
@@ -99,7 +100,7 @@ func (a *action) MarshalText() ([]byte, error) { return []byte(a.name), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *action) UnmarshalText(name []byte) error {
-	for _, known := range slices.Concat(faultActions, archiveFaultActions, operatorActions, windowActions) {
+	for _, known := range slices.Concat(faultActions, archiveFaultActions, operatorActions, windowActions, logActions, logFaultActions) {
 		if known.name == string(name) {
 			*a = known
 			return nil
@@ -130,6 +131,9 @@ func (p *parameters) UnmarshalJSON(data []byte) error {
 	*p = newReferenceParameters()
 	pointers := p.getFieldPointers()
 	for name, encoded := range stored {
+		if name == "hasSecondLog" { // Plans from before replicated logs have it.
+			continue
+		}
 		if pointers[name] == nil {
 			return fmt.Errorf("no parameter is named %q", name)
 		}

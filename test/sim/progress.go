@@ -61,13 +61,17 @@ func (s *simulation) checkProgress() {
 	healedAt := s.now
 	s.isLoadEnabled = false
 	s.waitUntil(checkProgress, progressTimeout, 100*time.Millisecond, func() string {
+		s.superviseCluster()
 		problem := s.findProblem(func(log *logSimulation) string {
-			log.superviseCluster()
+			if log.isDeleted() {
+				return cmp.Or(log.findUnfinishedCalls(), log.findUndeletedFiles())
+			}
+			log.superviseLog()
 			if log.lastSavedCall == nil || log.lastSavedCall.submittedAt < healedAt {
 				log.submitProbeCall()
 				return "no append has been saved"
 			}
-			return log.findUnfinishedWork()
+			return cmp.Or(log.findUnfinishedCalls(), log.findUnfinishedWork(), log.findMisplacement())
 		})
 		if s.isReplicationSettled = problem == ""; s.isReplicationSettled {
 			return s.findProblem((*logSimulation).findUnfinishedHistoryWork)
@@ -80,7 +84,7 @@ func (s *simulation) checkProgress() {
 func (s *simulation) findProblem(find func(*logSimulation) string) (first string) {
 	for _, log := range s.logs {
 		if problem := find(log); first == "" && problem != "" {
-			first = fmt.Sprintf("in log %d, %s", log.id, problem)
+			first = fmt.Sprintf("in %v, %s", log, problem)
 		}
 	}
 	return first
@@ -94,19 +98,21 @@ func (s *logSimulation) submitProbeCall() {
 	}
 }
 
-// superviseCluster takes the only actions that the cluster may wait for: it
-// starts processes, resumes failover, replaces members, and gives an override
-// where the fault model says that one is needed.
-func (s *logSimulation) superviseCluster() {
-	newest := s.getNewest()
+// superviseCluster and superviseLog take the only actions that the cluster may wait for: they start processes,
+// resume failover, replace members, and give an override where the fault model says that one is needed.
+func (s *simulation) superviseCluster() {
 	for _, h := range s.listServers() {
-		if s.findMember(h) != nil || h.kind == kindWitness {
+		if s.defaultLog.findMember(h) != nil || h.kind == kindWitness {
 			h.startProcess()
 		}
 	}
-	if target := s.drawRunningWitness(); !newest.FailoverPausedUntil.IsZero() && target != nil {
-		s.submitChange(target, topology.Change{Kind: topology.KindPauseFailover})
+	if target := s.drawRunningWitness(); !s.getCluster().FailoverPausedUntil.IsZero() && target != nil {
+		s.defaultLog.submitChange(target, topology.Change{Kind: topology.KindPauseFailover})
 	}
+}
+
+func (s *logSimulation) superviseLog() {
+	newest := s.getNewest()
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
 	if s.now > s.faultsEndAt+10*time.Second { // A repair from a peer comes first.
@@ -118,6 +124,13 @@ func (s *logSimulation) superviseCluster() {
 			n.runStep(n.scrubLog) // Until its next pass, nobody may know of the loss.
 		}
 	}
+	if s.id == ids.DefaultLog {
+		s.superviseWitnesses()
+	}
+}
+
+func (s *logSimulation) superviseWitnesses() {
+	newest := s.getNewest()
 	for _, h := range s.listHosts(kindWitness) {
 		w := h.getWitness()
 		if w == nil || s.now <= s.faultsEndAt+10*time.Second || !newest.HasProcess(h.Name, true) || !w.core.GetStatus().NeedsTrustDisks {
@@ -137,7 +150,7 @@ func (s *logSimulation) repeatOverride(target *host) {
 	if len(s.timelines) == 1 || s.getNewestTimeline().getTip() != nil {
 		return
 	}
-	switch status := target.getWitness().core.GetStatus(); {
+	switch status := s.getWitnessStatus(target); {
 	case strings.HasSuffix(status.Command, "--allow-data-loss"):
 		s.submitChange(target, topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: s.getNewest().Epoch})
 	case strings.Contains(status.WaitingFor, waitingForLongerLog):
@@ -158,7 +171,7 @@ func (s *logSimulation) confirmUnsavedDamage(isDamaged func(*host) bool) {
 		return slices.ContainsFunc(newest.CommitSet, func(entry topology.Process) bool { return predicate(s.getMemberHost(entry.Member)) })
 	}
 	for _, h := range s.listHosts(kindWitness) {
-		if w := h.getWitness(); w != nil && strings.Contains(w.core.GetStatus().WaitingFor, waitingForLongerLog) && hasMember(isDamaged) && hasMember(s.isDiskIntact) {
+		if w := h.getWitness(); w != nil && strings.Contains(s.getWitnessStatus(h).WaitingFor, waitingForLongerLog) && hasMember(isDamaged) && hasMember(s.isDiskIntact) {
 			s.count("damaged log needed trust_disks")
 			s.submitChange(h, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch, Reason: reasonUnsavedDamage})
 		}
@@ -176,31 +189,42 @@ func (s *logSimulation) replaceMembers(target *host) {
 		if isReplacing = isReplacing || isDestroyed || member.Retiring; !isDestroyed && !member.Retiring && member.SyncEligible {
 			candidateCount++
 		}
-		if isDestroyed {
+		if isDestroyed && s.id == ids.DefaultLog {
 			s.submitChange(target, topology.Change{Kind: topology.KindRemoveStandby, Name: member.Name, AllowHistoryLoss: true})
 		}
-		if isDestroyed && newest.IsInCommitSet(member.ID) && strings.HasSuffix(target.getWitness().core.GetStatus().Command, "--trust-disks") {
+		if isDestroyed && newest.IsInCommitSet(member.ID) && strings.HasSuffix(s.getWitnessStatus(target).Command, "--trust-disks") {
 			s.submitChange(target, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch})
 		}
 	}
+	if s.id != ids.DefaultLog { // The witnesses add replicas, if the cluster has the nodes.
+		candidateCount = len(selectElements(s.getCluster().Nodes, func(node topology.Node) bool {
+			return node.SyncEligible && !node.IsLeaving && !s.hostsByAddress[node.Address].isDestroyed
+		}))
+	}
 	if isReplacing && candidateCount <= max(1, newest.Policy.SyncStandbys) {
-		if s.spare == nil || s.findMember(s.spare) != nil {
+		if s.spare == nil || s.defaultLog.findMember(s.spare) != nil {
 			s.spare = s.addHost(kindNode, fmt.Sprintf("x%d", len(s.hosts)), 0)
 		}
-		s.submitChange(target, topology.Change{Kind: topology.KindAddStandby, Member: s.spare.describeMember(true)})
+		s.defaultLog.submitChange(target, topology.Change{Kind: topology.KindAddStandby, Member: s.spare.describeMember(true)})
 	}
-	if newest.FindMember(newest.Primary().Member).Retiring && newest.Policy.SyncStandbys == 0 {
+	primary := s.getCluster().FindNode(newest.FindMember(newest.Primary().Member).Name)
+	mustHandOver := newest.FindMember(newest.Primary().Member).Retiring || s.id != ids.DefaultLog && (primary.IsLeaving || !primary.SyncEligible)
+	if mustHandOver && newest.Policy.SyncStandbys == 0 {
 		s.submitChange(target, topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: "1"})
 	}
 }
 
-func (s *logSimulation) findUnfinishedWork() string {
-	newest := s.getNewest()
+func (s *logSimulation) findUnfinishedCalls() string {
 	for _, w := range s.writers {
 		if w.pendingCount > 0 {
 			return fmt.Sprintf("%s has %d unfinished calls", w.host, w.pendingCount)
 		}
 	}
+	return ""
+}
+
+func (s *logSimulation) findUnfinishedWork() string {
+	newest := s.getNewest()
 	if len(newest.CommitSet) != newest.Policy.SyncStandbys+1 || newest.SwitchoverTarget != 0 {
 		return "the commit set has the wrong size, or a switchover is pending"
 	}
@@ -209,8 +233,8 @@ func (s *logSimulation) findUnfinishedWork() string {
 			return fmt.Sprintf("%s is in the commit set without a running process", s.getMemberHost(entry.Member))
 		}
 	}
-	for _, listed := range newest.Witnesses {
-		status := s.hostsByAddress[listed.Address].getWitness().core.GetStatus()
+	for _, listed := range s.getCluster().Witnesses {
+		status := s.getWitnessStatus(s.hostsByAddress[listed.Address])
 		if isVoting := status.State == witness.StateFollower || status.State == witness.StateLeader; !isVoting || status.Epoch != newest.Epoch || !status.Quorum {
 			return fmt.Sprintf("witness %s is not a current voter: %+v", listed.Name, status)
 		}
@@ -223,8 +247,20 @@ func (s *logSimulation) findUnfinishedWork() string {
 	return ""
 }
 
+func (s *logSimulation) getWitnessStatus(h *host) witness.Status {
+	return h.getWitness().core.GetLogStatus(s.id)
+}
+
 func (s *logSimulation) findUnfinishedHistoryWork() string {
 	newest := s.getNewest()
+	if newest.IsDeleted {
+		return ""
+	}
+	if s.id != ids.DefaultLog {
+		if problem := s.findUndeletedFiles(); problem != "" {
+			return problem
+		}
+	}
 	for _, member := range newest.Members {
 		n := s.getNode(s.getMemberHost(member.ID))
 		if problem := cmp.Or(n.findUnreleasedLog(&member), n.findMissingHistory(&member)); problem != "" {

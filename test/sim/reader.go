@@ -27,7 +27,7 @@ type reader struct {
 func (r *reader) run() {
 	s := r.sim
 	s.schedule(s.drawDuration(0, 2*s.readInterval), r.run)
-	if r.cursor == nil || r.node.hasEnded || r.node.isPaused || s.drawChance(0.05) {
+	if r.cursor == nil || r.node.hasEnded || r.node.isStopped || r.node.isPaused || s.drawChance(0.05) {
 		r.cursor, r.node = nil, s.getNode(drawElement(s.random, s.listHosts(kindNode)...))
 	}
 	switch {
@@ -118,7 +118,7 @@ func (r *reader) handleRefusal(refusal *wire.Error) {
 	_, _, isRepairDue := n.log.GetDamage() // A write may have overwritten the flipped bit since the node found it.
 	mayBeDamaged := n.replica.hasUnrepairedFault() || n.replica.lostDataIn > 0 && isRepairDue
 	switch code := refusal.Code; {
-	case n.hasEnded || n.hasSeenIOError:
+	case n.hasEnded || n.hasSeenFailure():
 	case code == wire.CodeDiverged && len(s.timelines) == 1, code == wire.CodeDamaged && !mayBeDamaged, code == wire.CodeInternal:
 		s.fail(checkReads, "%s refused a read without cause: %v", n.boot, refusal)
 	}

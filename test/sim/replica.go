@@ -59,6 +59,9 @@ type diskLog struct {
 	lastFlipped ids.RangeSet
 	// detached is the last that the log reported, less what may be released.
 	detached storedLog
+	// writtenIn is the epoch that its process knew when it last flushed log, and isDeleting is true from a deletion until the next opening.
+	writtenIn  ids.Epoch
+	isDeleting bool
 	// stored is all that its last process stored.
 	stored storedLog
 	// hasRegressed is set when the disk may have lost data that its process had
@@ -86,7 +89,7 @@ func (h *host) listReplicas() (replicas []*replica) {
 
 // getNode returns the replica that h is running, or nil.
 func (s *logSimulation) getNode(h *host) *nodeShell {
-	if n := s.getReplica(h).node; n != nil && !n.hasEnded {
+	if n := s.getReplica(h).node; n != nil && !n.hasEnded && !n.isStopped {
 		return n
 	}
 	return nil

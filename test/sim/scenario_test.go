@@ -142,7 +142,10 @@ func (c *scenario) waitForNewTerm() {
 
 func (c *scenario) waitForCatchUp(h *host) {
 	tip := c.getNewestTimeline().getTip()
-	c.waitFor(h.label+" has caught up", func() bool { return h.getNode() != nil && h.getNode().isReadable && h.getNode().durable.hasPrefix(tip) })
+	c.waitFor(h.label+" has caught up", func() bool {
+		n := c.getNode(h)
+		return n != nil && n.isReadable && n.durable.hasPrefix(tip)
+	})
 }
 
 func (c *scenario) waitForWitnessLeader(candidates ...*host) (leader *host) {
@@ -198,7 +201,7 @@ func (c *scenario) waitForCandidate() (candidate *host) {
 
 // findStandbyStatus returns the current primary's view of a standby, or nil.
 func (c *scenario) findStandbyStatus(h *host) *wire.StandbyStatus {
-	standbys := c.getPrimaryHost().getNode().getStatus().Primary.Standbys
+	standbys := c.getNode(c.getPrimaryHost()).getStatus().Primary.Standbys
 	for index := range standbys {
 		if standbys[index].Name == h.Name {
 			return &standbys[index]
@@ -210,7 +213,7 @@ func (c *scenario) findStandbyStatus(h *host) *wire.StandbyStatus {
 // measureWorstPause returns the longest wait of the calls made since a time.
 func (c *scenario) measureWorstPause(since time.Duration) (worst time.Duration) {
 	for _, made := range c.calls {
-		if made.submittedAt < since {
+		if made.submittedAt < since || made.log != c.logSimulation {
 			continue
 		}
 		c.require(made.err == nil, "call %d failed: %v", made.index, made.err)

@@ -132,6 +132,7 @@ func (s *simulation) startCluster(chosen parameters) {
 	}
 	s.isLoadEnabled = true
 	s.defaultLog.startLoad()
+	s.runWithStream(deriveStream(s.seed, "first logs"), s.createFirstLogs)
 }
 
 func (s *simulation) runFor(duration time.Duration) {

@@ -24,6 +24,8 @@ type socketHandler interface {
 type socket struct {
 	process *process
 	handler socketHandler
+	// node, if set, is the replica with which it closes.
+	node *nodeShell
 	// peer is nil until the connection is established.
 	peer     *socket
 	isClosed bool
@@ -50,33 +52,48 @@ func (p *process) openSocket(handler socketHandler) *socket {
 	return opened
 }
 
-// acceptor returns the handler of a node's end of a connection.
-type acceptor func(*nodeShell, *socket) socketHandler
+// acceptor returns the handler of a node's end of a connection, or nil to refuse it.
+type acceptor func(*hostShell, *socket) socketHandler
 
-// dial connects to the replica of log on a data node.
-func (p *process) dial(to wire.Endpoint, log *logSimulation, handler socketHandler, accept acceptor) *socket {
+// acceptAtReplica refuses a connection to a node that runs no replica of the log.
+func (s *logSimulation) acceptAtReplica(accept func(*nodeShell, *socket) socketHandler) acceptor {
+	return func(shell *hostShell, accepted *socket) socketHandler {
+		if accepted.node = s.getNode(shell.host); accepted.node == nil {
+			return nil
+		}
+		return accept(accepted.node, accepted)
+	}
+}
+
+// dial connects to a data node.
+func (p *process) dial(to wire.Endpoint, handler socketHandler, accept acceptor) *socket {
 	s, local, target := p.sim, p.openSocket(handler), p.sim.resolveEndpoint(to)
 	if target == nil {
 		return local
 	}
 	var connect func()
 	connect = func() {
-		switch node, shell := log.getNode(target), target.getShell(); {
+		switch shell := target.getShell(); {
 		case local.isClosed:
 		case !s.isReachable(p.host, target) || !s.isReachable(target, p.host) || shell != nil && shell.isPaused:
 			p.schedule(p.host.drawRetransmissionDelay(), connect)
-		case node == nil:
+		case shell != nil && shell.acceptConnection(local, accept):
+			handler.handleWritable()
+		default:
 			local.close()
 			handler.handleClosed()
-		default:
-			remote := node.openSocket(nil)
-			local.peer, remote.peer = remote, local
-			remote.handler = accept(node, remote)
-			handler.handleWritable()
 		}
 	}
 	p.schedule(4*s.drawLatency(p.host, target), connect)
 	return local
+}
+
+func (p *hostShell) acceptConnection(dialed *socket, accept acceptor) bool {
+	accepted := &socket{process: p.process, peer: dialed}
+	if accepted.handler = accept(p, accepted); accepted.handler != nil {
+		dialed.peer, p.sockets = accepted, append(p.sockets, accepted)
+	}
+	return accepted.handler != nil
 }
 
 func (h *host) drawRetransmissionDelay() time.Duration {

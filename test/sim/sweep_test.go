@@ -107,6 +107,15 @@ func (w *sweep) formatReport() string {
 	return report.String()
 }
 
+func (w *sweep) requireStates(t *testing.T, states []string) {
+	t.Helper()
+	for _, state := range states {
+		if w.seedCounts[state] == 0 && !testing.Short() {
+			t.Errorf("no seed reached the state %q, so the checks that depend on it did not run", state)
+		}
+	}
+}
+
 func runSweep(t *testing.T, firstSeed, seedCount uint64, run func(*simulation)) *sweep {
 	t.Helper()
 	outcome := &sweep{seedCounts: map[string]int{}, totalCounts: map[string]int{}}
@@ -129,12 +138,7 @@ func TestSeeds(t *testing.T) {
 	case *seedCountFlag > 0:
 		t.Log(runSweep(t, *firstSeedFlag, *seedCountFlag, (*simulation).runSeed).formatReport())
 	default:
-		outcome := runSweep(t, *firstSeedFlag, getQuickSeedCount(), (*simulation).runSeed)
-		for _, state := range requiredStates {
-			if outcome.seedCounts[state] == 0 && !testing.Short() {
-				t.Errorf("no seed reached the state %q, so the checks that depend on it did not run", state)
-			}
-		}
+		runSweep(t, *firstSeedFlag, getQuickSeedCount(), (*simulation).runSeed).requireStates(t, requiredStates)
 	}
 }
 
@@ -142,10 +146,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	runTraced := func(seed uint64, output io.Writer) *simulation {
 		s := newSimulation(seed, tracer{output: output, tracesMessages: output != nil})
-		run := s.runSeed
-		if seed%2 == 1 {
-			run = s.runSeedWithArchive
-		}
+		run := []func(){s.runSeed, s.runSeedWithArchive, s.runSeedWithManyLogs}[seed%3]
 		if failure := s.catchViolation(run); failure != nil {
 			t.Fatalf("seed %d: %v", seed, failure)
 		}

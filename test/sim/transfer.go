@@ -58,9 +58,10 @@ func (n *nodeShell) startTransfer(started replication.Transfer) {
 	if request := &started.Request; request.Priority == wire.PriorityCatchUp && durable > 0 && int64(request.From)-int64(durable) >= n.sim.creditBytes {
 		n.sim.fail(checkFlowControl, "%s fetches log from position %d, and has flushed only up to %d", n.boot, request.From, durable)
 	}
-	f.socket = n.dial(started.Source.Endpoint, n.sim, f, func(remote *nodeShell, accepted *socket) socketHandler {
+	f.socket = n.dial(started.Source.Endpoint, f, n.sim.acceptAtReplica(func(remote *nodeShell, accepted *socket) socketHandler {
 		return &supplier{node: remote, socket: accepted}
-	})
+	}))
+	f.socket.node = n
 	n.fetchers = append(n.fetchers, f)
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/witness"
@@ -17,22 +18,25 @@ type witnessShell struct {
 	core *witness.Core
 	// configuration is the last one that was checked.
 	configuration *topology.View
-	probes        probeObservation
+	// records holds the newest that it has applied of each log.
+	records map[ids.LogID]*topology.View
+	probes  map[ids.LogID]*probeObservation
 }
 
 func startWitness(p *process) error {
-	s, w := p.sim, &witnessShell{process: p}
+	s, w := p.sim, &witnessShell{process: p, records: map[ids.LogID]*topology.View{}, probes: map[ids.LogID]*probeObservation{}}
 	var err error
 	w.core, err = witness.NewCore(witness.CoreOptions{
-		FS:        p.host.disk.memory,
-		Directory: dataDirectory,
-		Cluster:   clusterID,
-		Self:      p.host.Endpoint,
-		Seeds:     p.host.getSeeds(),
-		Boot:      p.boot,
-		Random:    rand.New(rand.NewPCG(s.random.Uint64(), 0)),
-		Logger:    s.newLogger(p.host),
-		Send:      w.send,
+		FS:           p.host.disk.memory,
+		Directory:    dataDirectory,
+		Cluster:      clusterID,
+		Self:         p.host.Endpoint,
+		Seeds:        p.host.getSeeds(),
+		Boot:         p.boot,
+		Random:       rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		Logger:       s.newLogger(p.host),
+		Send:         w.send,
+		OnTransition: w.recordTransition,
 	}, p.readClock())
 	if err != nil {
 		return err
@@ -78,7 +82,7 @@ func (w *witnessShell) send(to wire.Endpoint, message *wire.Control) {
 	if !w.hasEnded {
 		w.checkState()
 		if message.Probe != nil {
-			w.observeProbe(message.Probe)
+			w.observeProbe(to, message.Probe)
 		}
 		w.sendControl(to, message)
 	}

@@ -20,6 +20,8 @@ const (
 	// Every record starts with the index of its call.
 	callIndexBytes  = 4
 	maxPendingCalls = 48
+	// deletedLogLoadTime is how long writers go on appending to a deleted log.
+	deletedLogLoadTime = 3 * time.Second
 )
 
 var errCanceled = errors.New("the caller canceled")
@@ -27,6 +29,7 @@ var errCanceled = errors.New("the caller canceled")
 // call is one atomic append.
 type call struct {
 	index          int
+	log            *logSimulation
 	producer       *producer.Producer
 	records        [][]byte
 	expectedOffset ids.Offset
@@ -90,7 +93,13 @@ func (w *writer) openSession() {
 	}
 	driver := &writerDriver{writer: w}
 	w.producer, w.stream, w.lastCall = producer.New(id, cmp.Or(s.writerBufferBytes, math.MaxInt)), &producer.Stream{}, nil
-	w.session = session.New(session.NewCluster(seeds, s.listSeeds()), w.producer, driver, s.random.Float64())
+	cluster := session.NewCluster(seeds, s.listSeeds())
+	if s.id != ids.DefaultLog { // It is bound by any record that a lagging process may still have.
+		known := selectElements(s.epochs, func(e *epoch) bool { return !e.configuration.IsDeleted })
+		cluster = cluster.NewLog(s.getNewest().Name)
+		cluster.LearnConfiguration(w.readClock(), drawElement(s.random, known...).configuration)
+	}
+	w.session = session.New(cluster, w.producer, driver, s.random.Float64())
 	driver.session = w.session
 }
 
@@ -122,13 +131,13 @@ func (w *writer) queryBounds() {
 func (w *writer) generateLoad() {
 	s := w.sim
 	w.schedule(s.drawDuration(0, 2*s.appendInterval), w.generateLoad)
-	if !s.isLoadEnabled {
+	if !s.isLoadEnabled || s.isDeleted() && s.now > s.epochs[len(s.epochs)-1].committedAt+deletedLogLoadTime {
 		return
 	}
 	if s.drawChance(s.cancelRate) {
 		w.cancelStream()
 	}
-	if s.drawChance(s.closeRate) {
+	if s.drawChance(s.closeRate) || w.session.GetCloseCause() != nil { // A session closes when its log is deleted.
 		w.replaceProducer()
 	}
 	if s.drawChance(0.1) {
@@ -154,7 +163,9 @@ func (w *writer) submitCall(isConditional bool) *call {
 	if w.stream.Err != nil || !w.stream.Ordered && s.drawChance(s.cancelRate) {
 		w.stream, w.lastCall = &producer.Stream{Ordered: s.drawChance(0.5)}, nil
 	}
-	added := &call{index: len(s.calls), producer: w.producer, expectedOffset: wire.AnyOffset, timeline: s.getNewestTimeline(), submittedAt: s.now}
+	added := &call{
+		index: len(s.calls), log: s, producer: w.producer, expectedOffset: wire.AnyOffset, timeline: s.getNewestTimeline(), submittedAt: s.now,
+	}
 	for count := drawElement(s.random, w.recordCounts...); count > 0; count-- {
 		added.records = append(added.records, s.drawRecord(added.index))
 	}
@@ -207,7 +218,8 @@ func (s *simulation) drawRecord(callIndex int) []byte {
 
 // nodeSession is the node's end of a writer's connection.
 type nodeSession struct {
-	node      *nodeShell
+	shell     *hostShell
+	sim       *logSimulation
 	socket    *socket
 	announced wire.Location
 }
@@ -217,7 +229,11 @@ func (c *nodeSession) handleWritable() {}
 func (c *nodeSession) handleClosed() {}
 
 func (c *nodeSession) handleMessage(message any) bool {
-	n := c.node
+	n := c.sim.getNode(c.shell.host)
+	if n == nil {
+		c.refuseRequest(message)
+		return true
+	}
 	switch message := message.(type) {
 	case *wire.CloseProducer:
 		n.sim.count("producer was released")
@@ -227,15 +243,17 @@ func (c *nodeSession) handleMessage(message any) bool {
 	case *wire.GetBounds:
 		n.core.ConfirmBounds(n.readClock(), c)
 	case wire.Append:
-		c.announceLocation()
-		c.serveAppend(message)
+		c.announceLocation(n)
+		c.serveAppend(n, message)
 	}
 	return true
 }
 
-func (c *nodeSession) serveAppend(appended wire.Append) {
-	n := c.node
-	pending := &nodeAppend{nodeSession: c, query: n.startOffsetQuery(), expectedOffset: appended.ExpectedOffset}
+func (c *nodeSession) serveAppend(n *nodeShell, appended wire.Append) {
+	if appended.Log != c.sim.id {
+		c.sim.fail(checkIsolation, "a writer sent an append for log %d", appended.Log)
+	}
+	pending := &nodeAppend{nodeSession: c, node: n, query: n.startOffsetQuery(), expectedOffset: appended.ExpectedOffset}
 	pending.hasCursor = appended.PreviousTerm != 0
 	request, refusal := replication.NewRequest(appended, pending)
 	if refusal != nil {
@@ -247,6 +265,7 @@ func (c *nodeSession) serveAppend(appended wire.Append) {
 // nodeAppend is one transmission of an append, until the node resolves it.
 type nodeAppend struct {
 	*nodeSession
+	node           *nodeShell
 	query          offsetQuery
 	expectedOffset ids.Offset
 	hasCursor      bool

@@ -39,8 +39,8 @@ func (d *writerDriver) SetTimer(deadline time.Time) {
 func (d *writerDriver) OpenLink(link *session.Link) {
 	opened := &writerLink{writerDriver: d, link: link}
 	link.Connection = opened
-	opened.socket = d.writer.dial(link.Endpoint, d.writer.sim, opened, func(node *nodeShell, accepted *socket) socketHandler {
-		return &nodeSession{node: node, socket: accepted}
+	opened.socket = d.writer.dial(link.Endpoint, opened, func(shell *hostShell, accepted *socket) socketHandler {
+		return &nodeSession{shell: shell, sim: d.writer.sim, socket: accepted}
 	})
 	d.writer.schedule(dialTimeout, func() {
 		if !opened.isConnected {
@@ -70,10 +70,21 @@ func (d *writerDriver) FetchConfiguration(witness wire.Endpoint) {
 	w.schedule(6*s.drawLatency(w.host, source), func() {
 		if running := source.getWitness(); running != nil && !running.isPaused && running.configuration != nil && s.isReachable(w.host, source) && s.isReachable(source, w.host) {
 			s.count("client asked a witness")
-			d.session.HandleConfiguration(running.configuration)
+			d.handleWitnessAnswer(running)
 			w.advanceProducer()
 		}
 	})
+}
+
+// handleWitnessAnswer stands for a linearizable read where the witness lacks the log.
+func (d *writerDriver) handleWitnessAnswer(source *witnessShell) {
+	s := d.writer.sim
+	if found := source.core.FindLogByID(s.id); found != nil && !found.IsDeleted {
+		d.session.HandleConfiguration(found)
+	} else if s.isDeleted() && source.core.GetStatus().Quorum {
+		s.count("client learned of a deletion")
+		d.session.HandleDeletion()
+	}
 }
 
 func (d *writerDriver) ReportConnect(node string) {
