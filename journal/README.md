@@ -88,6 +88,7 @@ has the current figures.
 | [postgres-fence-proof](postgres-fence-proof.md) | What proves that the commits of a server that does not answer wait for the log? |
 | [postgres-lineage](postgres-lineage.md) | What proves that a server continues the log? |
 | [postgres-retained-commit](postgres-retained-commit.md) | How does a restarted database keep that proof? |
+| [postgres-many-logs](postgres-many-logs.md) | What keeps the databases of several logs apart? |
 | [postgres-trim](postgres-trim.md) | How is a backup proved restorable before a trim? |
 | [postgres-serve](postgres-serve.md) | How is the log served to PostgreSQL standbys? |
 | **Operations** | |

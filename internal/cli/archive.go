@@ -47,12 +47,20 @@ func (f *archiveFlags) validate() error {
 	return nil
 }
 
+// checkArchivedLog refuses a log that cannot be read without a cluster.
+func checkArchivedLog(command *cobra.Command) error {
+	if name := getLogName(command); !isDefaultLog(name) {
+		return newUsageError("only the log default can be read from an archive without a cluster, and --log or %s is %q", logVariable, name)
+	}
+	return nil
+}
+
 func (f *archiveFlags) openSnapshot(command *cobra.Command) (*archive.Snapshot, error) {
 	if err := f.validate(); err != nil {
 		return nil, err
 	}
-	if name := getLogName(command); !isDefaultLog(name) {
-		return nil, newUsageError("only the log default can be read from an archive without a cluster, and --log or %s is %q", logVariable, name)
+	if err := checkArchivedLog(command); err != nil {
+		return nil, err
 	}
 	return archive.OpenSnapshot(command.Context(), f.url, archive.StoreOptions{SettingsPath: f.settingsPath, Timeout: storeTimeout}, ids.ClusterID(f.cluster))
 }

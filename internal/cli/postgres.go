@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/hint"
 	"github.com/epochlog/epochlog/internal/postgres/basebackup"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/receiver"
@@ -35,6 +36,28 @@ func openPostgresClient(command *cobra.Command) (*client.Client, error) {
 	return client.New(options)
 }
 
+// receiverNameDefault describes the default of each flag that setReceiverNames fills.
+const receiverNameDefault = " (default epochlog, or for a named log epochlog_NAME)"
+
+// setReceiverNames gives each of the flags that is not on the command line the name of the receiver of the command's log.
+func setReceiverNames(command *cobra.Command, flagNames ...string) {
+	for _, name := range flagNames {
+		if flag := command.Flags().Lookup(name); !flag.Changed {
+			_ = flag.Value.Set(receiver.GetDefaultName(getLogName(command))) // It takes any string.
+		}
+	}
+}
+
+func addReceiverNameFlags(flags *pflag.FlagSet, slot, applicationName *string) {
+	flags.StringVar(slot, "slot", "", "physical replication slot, created if missing"+receiverNameDefault)
+	flags.StringVar(applicationName, "application-name", "", "`name` to list in synchronous_standby_names"+receiverNameDefault)
+}
+
+// printHint prints a line whose suggested commands concern the log of command.
+func printHint(command *cobra.Command, output io.Writer, line string) {
+	fmt.Fprintln(output, hint.AddLogFlag(line, getLogName(command)))
+}
+
 func newPostgresReceiveCommand() *cobra.Command {
 	options := receiver.ReceiveOptions{AsyncTimeout: time.Minute}
 	command := &cobra.Command{
@@ -57,15 +80,15 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 			defer logClient.Close()
 			logger, stopLogger := startLogger(command.ErrOrStderr(), newTextHandler)
 			defer stopLogger()
-			options.Logger = logger
+			setReceiverNames(command, "slot", "application-name")
+			options.Logger, options.LogName = logger, getLogName(command)
 			return receiver.Receive(command.Context(), logClient, options)
 		},
 	}
 	hideDSNInUsageErrors(command)
 	flags := command.Flags()
 	flags.StringVar(&options.DSN, "dsn", "", "libpq connection `string`; PGHOST, PGUSER, ~/.pgpass and the like also apply")
-	flags.StringVar(&options.Slot, "slot", "epochlog", "physical replication slot, created if missing")
-	flags.StringVar(&options.ApplicationName, "application-name", "epochlog", "`name` to list in synchronous_standby_names")
+	addReceiverNameFlags(flags, &options.Slot, &options.ApplicationName)
 	flags.BoolVar(&options.AllowFork, "allow-fork", false, "follow a server that lacks transactions in the log, as after point-in-time recovery")
 	flags.Var((*units.Duration)(&options.AsyncTimeout), "async-timeout", "fail when commits have not had to wait for the receiver for this long; 0 never fails")
 	addAcceptAsyncFlag(flags, &options.AcceptedNames)
@@ -115,7 +138,7 @@ the backup's end. It asks for confirmation only at a terminal.`,
 			}
 			defer logClient.Close()
 			plan, err := basebackup.PlanTrim(command.Context(), logClient, source, arguments[0])
-			if errors.Is(err, walformat.ErrMismatch) || errors.Is(err, basebackup.ErrInvalidBackup) {
+			if errors.Is(err, walformat.ErrMismatch) || errors.Is(err, basebackup.ErrInvalidBackup) || errors.Is(err, logview.ErrReleasedWAL) {
 				return withExitStatus(exitRefused, err)
 			} else if err != nil {
 				return err

@@ -37,8 +37,7 @@ it drops a host that may have the database, whose commits then stop.`,
 	flags.StringSliceVar(&database.Hosts, "host", nil, "`addresses` of every server that may be the database's primary")
 	flags.StringVar(&database.User, "user", "epochlog", "`role` with the REPLICATION attribute")
 	flags.StringVar(&database.SSLMode, "sslmode", "prefer", "libpq's `mode`: disable, allow, prefer, require, verify-ca or verify-full")
-	flags.StringVar(&database.Slot, "slot", "epochlog", "physical replication slot, created if missing")
-	flags.StringVar(&database.ApplicationName, "application-name", "epochlog", "`name` to list in synchronous_standby_names")
+	addReceiverNameFlags(flags, &database.Slot, &database.ApplicationName)
 	addAcceptAsyncFlag(flags, &database.AcceptedNames)
 	requireFlags(command, "host")
 	changeFlags := addChangeFlags(command)
@@ -51,6 +50,7 @@ it drops a host that may have the database, whose commits then stop.`,
 		if slices.Equal(database.AcceptedNames, []string{""}) {
 			database.AcceptedNames = nil
 		}
+		setReceiverNames(command, "slot", "application-name")
 		if err := database.Validate(); err != nil {
 			return withExitStatus(exitUsage, err)
 		}

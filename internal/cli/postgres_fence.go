@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochlog/epochlog/internal/hint"
 	"github.com/epochlog/epochlog/internal/postgres/fence"
 	"github.com/epochlog/epochlog/internal/units"
 )
@@ -42,6 +43,7 @@ promote another replica, or run this command with --lift.`,
 			if command.Flags().Changed("dsn") && options.DSN == "" {
 				return newUsageError("--dsn is empty; omit it to fence without waiting for a replica")
 			}
+			setReceiverNames(command, "application-name")
 			logClient, err := openPostgresClient(command)
 			if err != nil {
 				return err
@@ -60,13 +62,16 @@ promote another replica, or run this command with --lift.`,
 			} else if err != nil {
 				return withOutcomeStatus(err)
 			}
-			return printReport(command, state, func(output io.Writer) { writeFenceState(output, state, options.DSN != "") })
+			state.UnverifiedReason = hint.AddLogFlag(state.UnverifiedReason, getLogName(command))
+			return printReport(command, state, func(output io.Writer) {
+				writeFenceState(output, state, getLogName(command), options.DSN != "")
+			})
 		},
 	}
 	hideDSNInUsageErrors(command)
 	flags := command.Flags()
 	flags.StringVar(&options.DSN, "dsn", "", "libpq connection `string` of the replica to check and wait for")
-	flags.StringVar(&options.ApplicationName, "application-name", "epochlog", "the receiver's `name` in synchronous_standby_names")
+	flags.StringVar(&options.ApplicationName, "application-name", "", "the receiver's `name` in synchronous_standby_names"+receiverNameDefault)
 	addAcceptAsyncFlag(flags, &options.AcceptedNames)
 	flags.BoolVar(&isLift, "lift", false, "accept the old primary again, after an aborted promotion")
 	flags.Var(&timeout, "timeout", "fail after this time")
@@ -74,12 +79,17 @@ promote another replica, or run this command with --lift.`,
 	return command
 }
 
-func writeFenceState(output io.Writer, state fence.State, hasReplica bool) {
+func writeFenceState(output io.Writer, state fence.State, logName string, hasReplica bool) {
+	var ofLog string
+	if !isDefaultLog(logName) {
+		ofLog = " of log " + logName
+	}
 	if state.FencedTimeline == 0 {
-		fmt.Fprintf(output, "Timeline %d is not fenced.\n", state.Timeline)
+		fmt.Fprintf(output, "Timeline %d%s is not fenced.\n", state.Timeline, ofLog)
 		return
 	}
-	fmt.Fprintf(output, "Timeline %d is fenced. The log ends at %s on timeline %d.\n", state.FencedTimeline, state.LSN, state.Timeline)
+	fmt.Fprintf(output, "Timeline %d%s is fenced. The log ends at %s on timeline %d.\n",
+		state.FencedTimeline, ofLog, state.LSN, state.Timeline)
 	if state.UnverifiedReason != "" {
 		fmt.Fprintln(output, "The old primary is unverified:", sanitizeText(state.UnverifiedReason))
 	}

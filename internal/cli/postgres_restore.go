@@ -39,13 +39,19 @@ func (f *walSourceFlags) addTo(flags *pflag.FlagSet) {
 func (f *walSourceFlags) runWithLog(command *cobra.Command, run func(*client.Client) error) error {
 	options := f.options
 	options.ArchiveURL, options.ArchiveSettingsPath, options.Cluster = f.archive.url, f.archive.settingsPath, client.ClusterID(f.archive.cluster)
-	options.Report = func(format string, arguments ...any) { fmt.Fprintf(command.ErrOrStderr(), format+"\n", arguments...) }
+	options.LogName = getLogName(command)
+	options.Report = func(format string, arguments ...any) {
+		printHint(command, command.ErrOrStderr(), fmt.Sprintf(format, arguments...))
+	}
 	switch err := f.archive.validate(); {
 	case err != nil:
 		return err
 	case options.ArchiveURL != "" && options.Node+options.Site != "":
 		return newUsageError("--archive excludes --node and --site")
 	case options.ArchiveURL != "":
+		if err := checkArchivedLog(command); err != nil {
+			return err
+		}
 		return run(nil)
 	case options.AllowStale && options.Node == "" || options.Node != "" && options.Site != "":
 		return newUsageError("--allow-stale needs --node or --archive, and --node excludes --site")
@@ -71,6 +77,9 @@ func (f *walSourceFlags) formatRestoreCommand(command *cobra.Command) ([]string,
 		f.archive.settingsPath, err = filepath.Abs(f.archive.settingsPath)
 	}
 	arguments := []string{executable, "postgres", "restore-wal", "--" + contextFlag + "=" + contextPath}
+	if name := getLogName(command); name != "" {
+		arguments = append(arguments, "--"+logFlag+"="+name)
+	}
 	f.flags.VisitAll(func(flag *pflag.Flag) {
 		if flag.Changed {
 			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
@@ -112,7 +121,9 @@ be started, and repeating the command continues the replay.`,
 				} else if err != nil {
 					return err
 				}
-				return printReport(command, recovery, func(output io.Writer) { writeRecovery(output, recovery, options.AllowStale, options.ArchiveURL != "") })
+				return printReport(command, recovery, func(output io.Writer) {
+					writeRecovery(command, output, recovery, options.AllowStale, options.ArchiveURL != "")
+				})
 			})
 		},
 	}
@@ -141,7 +152,7 @@ be started, and repeating the command continues the replay.`,
 	return command
 }
 
-func writeRecovery(output io.Writer, recovery restore.Recovery, isStale, isFromArchive bool) {
+func writeRecovery(command *cobra.Command, output io.Writer, recovery restore.Recovery, isStale, isFromArchive bool) {
 	end := "the target"
 	if recovery.IsLogEnd && isStale {
 		end = "the end of this copy of the log"
@@ -153,11 +164,12 @@ func writeRecovery(output io.Writer, recovery restore.Recovery, isStale, isFromA
 		fmt.Fprintf(output, "The last commit that it replayed is of %s.\n", recovery.LastCommitTime.Format(time.RFC3339Nano))
 	}
 	fmt.Fprintf(output, "The database in %s is shut down, and continues on timeline %d when you start it.\n", recovery.Directory, recovery.NewTimeline)
-	fmt.Fprintln(output, "To put it into service, run `epochlog postgres fence` BEFORE you start it. Then list its host instead of the old one in `epochlog postgres attach`.")
+	printHint(command, output, "To put it into service, run `epochlog postgres fence` BEFORE you start it. "+
+		"Then list its host instead of the old one in `epochlog postgres attach`.")
 	if isFromArchive {
 		fmt.Fprintln(output, "Without a cluster, its commits wait until you attach it to a new one, or clear its synchronous_standby_names.")
 	}
 	if !recovery.IsLogEnd {
-		fmt.Fprintln(output, "If the log has later commits, only `epochlog postgres receive --allow-fork` accepts it.")
+		printHint(command, output, "If the log has later commits, only `epochlog postgres receive --allow-fork` accepts it.")
 	}
 }

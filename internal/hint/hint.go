@@ -16,7 +16,7 @@ var concernsLog = map[string]bool{
 	"policy show": true, "policy set": true, "standby set": true, "standby resync": true,
 	"archive show": true, "archive release": true,
 	"postgres attach": true, "postgres detach": true, "postgres fence": true, "postgres receive": true, "postgres restore": true,
-	"postgres restore-wal": true, "postgres serve": true, "postgres trim": true,
+	"postgres restore-wal": true, "postgres serve": true, "postgres trim": true, "postgres wrap": true,
 }
 
 // ConcernsLog reports whether command, such as "policy set", acts on one log instead of the cluster.

@@ -136,6 +136,8 @@ func diagnoseDatabase(status *Status) (findings findingList) {
 func (p planner) describeDatabaseChange() {
 	if database := p.next.Database; database != nil {
 		p.addNote("each sync-eligible node must reach %s with sslmode %s, and have the password of %s in its own ~/.pgpass", strings.Join(database.Hosts, ", "), database.SSLMode, database.User)
+		p.addNote("the receiver uses the slot %s, and commits wait for it if synchronous_standby_names is '%s'",
+			database.Slot, database.ApplicationName)
 		if dropped := p.findDroppedSource(); dropped != "" {
 			p.addRisk("%s is no longer listed; if the log's database runs there, its commits stop returning, "+
 				"and a server of another database (with another system ID) is refused in its place", dropped)

@@ -41,6 +41,10 @@ func (p planner) describeDeletion() {
 	if rate := p.status.WriteBytesPerSecond; rate != nil && *rate > 0 {
 		p.addRisk("the log is being written, at %s; its writers and readers will fail", FormatRate(*rate))
 	}
+	if p.previous.LogKind == topology.LogKindPostgres {
+		p.addRisk("the database's base backups lose their WAL; if it still runs, its commits wait until you remove this log's receiver " +
+			"from synchronous_standby_names, and that receiver's slot retains WAL until you drop it")
+	}
 	if archive.URL == "" {
 		p.addNote("the log has no archive, so no copy remains")
 		return

@@ -106,7 +106,10 @@ func (d duty) listDSNs() (dsns []string) {
 }
 
 func (d duty) receiveWAL(ctx context.Context, replica Replica, reports *reporter, logger *slog.Logger) {
-	options := ReceiveOptions{Slot: d.database.Slot, ApplicationName: d.database.ApplicationName, AcceptedNames: d.database.AcceptedNames, Logger: logger}
+	options := ReceiveOptions{
+		Slot: d.database.Slot, ApplicationName: d.database.ApplicationName, AcceptedNames: d.database.AcceptedNames,
+		LogName: replica.GetConfiguration().Name, Logger: logger,
+	}
 	r := &receiver{options: options, log: embeddedLog{replica}, reports: reports, stallTimeout: d.timeout, isCompressing: d.isCompressing}
 	for ctx.Err() == nil {
 		r.noteFailure(r.run(ctx, d.listDSNs()...), 0)

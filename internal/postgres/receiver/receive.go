@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/hint"
 	"github.com/epochlog/epochlog/internal/postgres/commitcheck"
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/lineage"
@@ -51,7 +52,9 @@ type ReceiveOptions struct {
 	AsyncTimeout time.Duration
 	// AcceptedNames lists the defaults and standbys whose commits need not wait.
 	AcceptedNames []string
-	Logger        *slog.Logger
+	// LogName, if set, is added to the commands that Logger's messages suggest.
+	LogName string
+	Logger  *slog.Logger
 }
 
 // receiver streams one database's WAL into a log, from a process of its own or from the log's primary.
@@ -136,7 +139,7 @@ func (r *receiver) noteFailure(err error, attemptDuration time.Duration) {
 	}
 	if err != nil && (err.Error() != r.lastProblem || attemptDuration > stableDuration) {
 		r.lastProblem = err.Error()
-		r.options.Logger.Warn("not streaming; retrying", "error", err)
+		r.options.Logger.Warn("not streaming; retrying", "error", hint.AddLogFlag(err.Error(), r.options.LogName))
 	}
 }
 

@@ -53,7 +53,8 @@ func (d Database) GetSegmentStart(lsn LSN) LSN { return lsn - lsn%d.SegmentBytes
 // CheckSystemID returns ErrMismatch for another database's ID.
 func (d Database) CheckSystemID(other SystemID) error {
 	if other != d.SystemID {
-		return fmt.Errorf("%w: it holds the WAL of another database, with system ID %d instead of %d", ErrMismatch, d.SystemID, other)
+		return fmt.Errorf("%w: it holds the WAL of another database, with system ID %d instead of %d; check --log and --context",
+			ErrMismatch, d.SystemID, other)
 	}
 	return nil
 }

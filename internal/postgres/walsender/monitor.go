@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -28,12 +29,14 @@ func newMonitor(options Options) *monitor {
 
 func (m *monitor) getView() *view { return m.view.Load() }
 
-// pollStatus runs until ctx ends, and logs each change of what is unreachable.
-func (m *monitor) pollStatus(ctx context.Context) {
+// pollStatus logs each change of what is unreachable. It returns nil when ctx ends, and fails if the log is unknown or deleted.
+func (m *monitor) pollStatus(ctx context.Context) error {
 	for wasReachable, hadLocal := true, true; ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
 		err := m.refreshStatus(ctx)
 		hasLocal := slices.ContainsFunc(m.getView().sources, func(candidate source) bool { return candidate.isLocal })
 		switch {
+		case admin.IsUnknownLog(err):
+			return err
 		case err != nil && wasReachable:
 			m.options.Logger.Warn("the cluster is unreachable; retrying", "error", err)
 		case err == nil && hadLocal && !hasLocal:
@@ -41,6 +44,7 @@ func (m *monitor) pollStatus(ctx context.Context) {
 		}
 		wasReachable, hadLocal = err == nil, hasLocal || err != nil
 	}
+	return nil
 }
 
 // refreshStatus applies the cluster's revocations, and replaces the view.

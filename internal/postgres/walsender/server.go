@@ -34,7 +34,7 @@ const (
 
 // Options configures Serve.
 type Options struct {
-	// Log and Admin are clients of one cluster, with at least the reader role.
+	// Log and Admin are clients of one log, with at least the reader role.
 	Log   *client.Client
 	Admin *admin.Client
 	// Credentials identify the server to replicas, and verify them.
@@ -53,8 +53,8 @@ type server struct {
 	refusalLimiter rate.Sometimes
 }
 
-// Serve accepts replicas until ctx ends, and then returns nil. It closes the
-// listener, and waits for the sessions. The cluster need not be reachable yet.
+// Serve accepts replicas until ctx ends, and then returns nil. It fails if the log is unknown or deleted.
+// It closes the listener, and waits for the sessions. The cluster need not be reachable yet.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	s := &server{
 		Options: options, tlsConfig: options.Credentials.NewServerTLS(), monitor: newMonitor(options),
@@ -63,17 +63,20 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	s.tlsConfig.NextProtos = []string{"postgresql"}
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	callerCtx := ctx
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	context.AfterFunc(ctx, func() { listener.Close() })
-	goroutines.Go(func() { s.monitor.pollStatus(ctx) })
+	goroutines.Go(func() { cancel(s.monitor.pollStatus(ctx)) })
 	for {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
 			goroutines.Go(func() { s.serveConnection(ctx, socket) })
-		case ctx.Err() != nil:
+		case callerCtx.Err() != nil:
 			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
