@@ -38,6 +38,10 @@ func (n *testNode) restart(fileSystem vfs.FS, idleLogTimeout time.Duration) *tes
 	n.stop()
 	host := must(openHost(n.process, slog.New(slog.DiscardHandler), fileSystem))(n.t)
 	host.idleLogTimeout = idleLogTimeout
+	return n.serveHost(host)
+}
+
+func (n *testNode) serveHost(host *Host) *testNode {
 	stop := startServing(n.t, host.Serve)
 	return &testNode{Host: host, Replica: host.GetDefaultReplica(), t: n.t, dialer: n.dialer, witness: n.witness, stop: stop}
 }
@@ -267,11 +271,28 @@ func TestDeletedLogsLeaveNoFileGoroutineOrReplica(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "no log has a file", func() bool {
 		return len(must(filepath.Glob(pattern+"*"))(t)) == 0 && countOpenFiles(t, pattern) == 0
 	})
-	require.WaitUntil(t, testTimeout, "the goroutines have ended", func() bool { return countGoroutines(t)-countPollers() < 25 })
+	require.WaitUntil(t, testTimeout, "the goroutines have ended", func() bool { return countGoroutines(t, "")-countPollers() < 25 })
 	require.WaitUntil(t, testTimeout, "no replica is reachable", func() bool {
 		runtime.GC()
 		return !slices.ContainsFunc(replicas, func(pointer weak.Pointer[Replica]) bool { return pointer.Value() != nil })
 	})
+}
+
+func TestNewPrimariesReplayAFewLogsAtATime(t *testing.T) {
+	n := startNode(t)
+	logs := n.createLogs(2 * maxConcurrentReplays)
+	appendToEach(logs, 1, n)
+	n.stop()
+	host := must(openHost(n.process, slog.New(slog.DiscardHandler), vfs.OS))(t)
+	var releases []func()
+	for range maxConcurrentReplays {
+		releases = append(releases, sync.OnceFunc(host.acquireReplay(true)))
+		defer releases[len(releases)-1]()
+	}
+	pprof.Do(t.Context(), pprof.Labels("test", t.Name()), func(context.Context) { n = n.serveHost(host) })
+	require.WaitUntil(t, testTimeout, "every replay waits", func() bool { return countGoroutines(t, "acquireReplay") == len(logs) })
+	releases[0]()
+	appendToEach(logs, 1, n)
 }
 
 // hasJournaledLogs reports whether every log has saved records in the journal alone.
@@ -319,11 +340,12 @@ func countOpenFiles(t *testing.T, directory string) (fileCount int) {
 	return fileCount
 }
 
-// countGoroutines counts those whose profiler label "test" is the name of t.
-func countGoroutines(t *testing.T) (goroutineCount int) {
+// countGoroutines counts those whose profiler label "test" is the name of t, and whose innermost listed function matches pattern.
+func countGoroutines(t *testing.T, pattern string) (goroutineCount int) {
 	var profile strings.Builder
 	require.NoError(t, pprof.Lookup("goroutine").WriteTo(&profile, 1))
-	for _, match := range regexp.MustCompile(`(?m)^(\d+) @.*\n# labels: .*`+t.Name()).FindAllStringSubmatch(profile.String(), -1) {
+	entry := regexp.MustCompile(`(?m)^(\d+) @.*\n# labels: .*` + t.Name() + `.*\n#.*` + pattern)
+	for _, match := range entry.FindAllStringSubmatch(profile.String(), -1) {
 		goroutineCount += must(strconv.Atoi(match[1]))(t)
 	}
 	return goroutineCount
@@ -361,7 +383,7 @@ func TestIdleReplicaHasNoGoroutineTimerOrOpenFile(t *testing.T) {
 		})
 		require.Equal(t, "open lock files", countOpenFiles(t, filepath.Join(n.process.DataDirectory, "lock")), 1)
 		require.WaitUntil(t, testTimeout, "the host has fewer goroutines than logs", func() bool {
-			count := countGoroutines(t) - countPollers()
+			count := countGoroutines(t, "") - countPollers()
 			return count > 0 && count < logCount/4
 		})
 	}

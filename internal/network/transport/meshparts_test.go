@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -13,4 +14,19 @@ func TestMeshRefusesPartsBeyondTheLimit(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, wire.WriteMessage(conn, make(wire.ControlPart, maxControlBytes)))
 	requireRefusal(t, exchangeMessage(conn, wire.ControlPart("x")), wire.CodeMalformed, "exceed the limit")
+}
+
+func TestProbeReplyOutlastsAndPassesAFullQueue(t *testing.T) {
+	outbound := newLink(nil, wire.Endpoint{})
+	mesh := &Mesh{ctx: t.Context(), links: map[wire.Endpoint]*link{{}: outbound}}
+	reply, bulk := &wire.Control{ProbeReply: &wire.ProbeReply{}}, &wire.Control{Poll: &wire.Poll{}}
+	for index := range 3 * maxQueuedFrames {
+		if mesh.Send(wire.Endpoint{}, bulk); index == maxQueuedFrames {
+			mesh.Send(wire.Endpoint{}, reply)
+		}
+	}
+	for _, expected := range []*wire.Control{reply, bulk} {
+		frame, _ := outbound.waitForFrame(t.Context(), time.NewTimer(time.Hour), &replyMonitor{}, new([]byte))
+		require.Equal(t, "the next frame", string(frame), string(expected.AppendFrame(nil)))
+	}
 }

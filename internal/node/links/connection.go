@@ -39,6 +39,7 @@ type connection struct {
 
 	// channels holds the open links. The dialing end numbers them as they send their first frames, and nextSerial is the first unused.
 	channels   []*channel
+	numbered   map[wire.LinkSelect]*channel
 	nextSerial wire.LinkSerial
 	// queue holds the channels whose frames wait while sending has the connection.
 	queue   []*channel
@@ -70,7 +71,7 @@ func getChannel(link *replication.Link) *channel { return link.Connection.(*chan
 
 // newConnection may run on any goroutine.
 func (h *Hub) newConnection(peer wire.Endpoint) *connection {
-	c := &connection{hub: h, peer: peer, credit: traffic.Credit{LimitBytes: h.CreditBytes}}
+	c := &connection{hub: h, peer: peer, numbered: map[wire.LinkSelect]*channel{}, credit: traffic.Credit{LimitBytes: h.CreditBytes}}
 	lifetime, cancel := context.WithCancelCause(h.Lifetime)
 	c.lifetime, c.fail = lifetime, func(cause error) {
 		if lifetime.Err() == nil {
@@ -120,6 +121,12 @@ func (c *connection) addChannel(replica *Replica) *channel {
 
 func (ch *channel) setLink(link *replication.Link) { ch.link, link.Connection = link, ch }
 
+func (ch *channel) setSerial(serial wire.LinkSerial) {
+	c := ch.connection
+	ch.id.Serial, ch.isNumbered = serial, true
+	c.numbered[ch.id], c.nextSerial = ch, serial+1
+}
+
 // fail ends the link alone, and tells its replica.
 func (ch *channel) fail(now time.Time, cause error) {
 	ch.close()
@@ -132,7 +139,9 @@ func (ch *channel) close() {
 	if index < 0 {
 		return
 	}
-	ch.cancel()
+	if ch.cancel(); c.numbered[ch.id] == ch {
+		delete(c.numbered, ch.id)
+	}
 	c.hub.Bandwidth.Network.Cancel(&ch.grant)
 	c.channels = slices.Delete(c.channels, index, index+1)
 	c.queue = slices.DeleteFunc(c.queue, func(queued *channel) bool { return queued == ch })

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/clock"
@@ -62,13 +61,12 @@ func (c *connection) findReceiver() *channel {
 		return c.receiving
 	}
 	id := c.announced
-	if index := slices.IndexFunc(c.channels, func(ch *channel) bool { return ch.isNumbered && ch.id == id }); index >= 0 {
-		c.receiving = c.channels[index]
-	} else if c.isAccepted && id.Serial >= c.nextSerial {
+	if c.receiving = c.numbered[id]; c.receiving == nil && c.isAccepted && id.Serial >= c.nextSerial {
 		c.nextSerial = id.Serial + 1
 		if replica := c.hub.FindReplica(id.Log); replica != nil {
 			ch := c.addChannel(replica)
-			ch.id, ch.isNumbered, c.receiving = id, true, ch
+			c.receiving = ch
+			ch.setSerial(id.Serial)
 			ch.setLink(replica.Accept(c.peer.Name, ch))
 		} else {
 			c.sendClose(id)

@@ -35,8 +35,7 @@ type sender struct {
 
 func (c *connection) startFrame(ch *channel) {
 	if !ch.isNumbered {
-		ch.id.Serial, ch.isNumbered = c.nextSerial, true
-		c.nextSerial++
+		ch.setSerial(c.nextSerial)
 	}
 	if ch.frame != nil && (ch.hasGrant() || !ch.replica.Encoder.IsCheap(ch.frame, maxInlineSendBytes)) {
 		c.handOver(ch, false)

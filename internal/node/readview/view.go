@@ -53,7 +53,7 @@ func (v *View) AgeTo(now time.Time) View {
 // CheckRequest returns why request cannot be served from this view, or nil.
 func (v *View) CheckRequest(request *wire.ReadRequest) *wire.Error {
 	switch {
-	case v.Refusal != nil && (!request.AllowUnconfirmed || v.Refusal.Code == wire.CodeRemoved):
+	case v.Refusal != nil && (!request.AllowUnconfirmed || v.Refusal.Code != wire.CodeUnavailable):
 		return v.Refusal
 	case v.Refusal != nil && v.HasLog && v.Saved.Position == 0: // An empty result would pass for an empty log.
 		return wire.NewError(wire.CodeUnavailable, "%s stores log, but knows no saved offset until it has heard from a primary; read from another node", v.Name)
