@@ -271,3 +271,20 @@ func TestExcludedNodeServesNoLogAndKeepsItsFiles(t *testing.T) {
 		})
 	}
 }
+
+// The node may have been removed, and another process may have its name.
+func TestUnconfirmedHostNeitherDeletesNorAcknowledges(t *testing.T) {
+	f := newFixture(t)
+	record := f.createLog()
+	f.restart()
+	f.confirmRecords(record)
+	require.Equal(t, "whether the log needs no verdict on `default`", f.getReplica(testLog).Node.IsMember(), true)
+	for range 2 {
+		f.answerRead(wire.Announce{Removals: []wire.Removal{testRemoval, {Log: 2}}})
+		require.Equal(t, "whether the removed replica is a member", f.getReplica(testLog).Node.IsMember(), false)
+		require.Equal(t, "acknowledged removals", f.takeAcknowledged(), nil)
+	}
+	f.confirmHost()
+	f.answerRead(wire.Announce{Removals: []wire.Removal{testRemoval}})
+	require.Equal(t, "acknowledged removals of a confirmed host", f.takeAcknowledged(), []wire.Removal{testRemoval})
+}

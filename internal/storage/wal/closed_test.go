@@ -60,7 +60,7 @@ func TestLogThatFailsToOpenStopsNoOther(t *testing.T) {
 		first.Log = openLog(t, first.memory)
 		require.Equal(t, "count of open logs", len(first.store.ListLogs()), 1)
 		require.Equal(t, "logs", first.store.ListLogIDs(), []ids.LogID{ids.DefaultLog, secondLogID})
-		first.countJournalWrites(t)
+		require.Equal(t, "journal writes before the pages are copied", first.countJournalWrites(t), 0)
 		first.requireFreeRing(t)
 	}
 	first.memory.SetFault(nil)
