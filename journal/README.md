@@ -57,6 +57,7 @@ has the current figures.
 | [verify](verify.md) | How are replicas compared while the log moves, without delaying writes? |
 | **Witnesses** | |
 | [witness-decisions](witness-decisions.md) | Who decides a change, and how long does a failover take? |
+| [witnesses-and-many-logs](witnesses-and-many-logs.md) | How do witnesses watch, change and announce thousands of logs at the cost of a few? |
 | [witness-restart](witness-restart.md) | How does a witness rejoin when its disk may be an old copy? |
 | [removed-witnesses](removed-witnesses.md) | What keeps removed witnesses with old disks from committing an epoch? |
 | [witness-recovery](witness-recovery.md) | How do witnesses recover without any disk, or over a slow link? |
@@ -436,6 +437,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [One witness address failed every `Trim`](bugs/bug-trim-fails-on-one-rejecting-witness.md)
 - [A trim deleted the last intact copy of a member's window](bugs/bug-trim-trusts-unread-copy.md)
 - [A trim never passed a frozen witness](bugs/bug-trim-stays-on-frozen-witness.md)
+- [Trims evicted operators' changes from the history](bugs/bug-trims-evict-history.md)
 - [Regular trims blocked other changes](bugs/bug-trims-starve-other-changes.md)
 - [A node panicked when a truncation overtook the search for its intact end](bugs/bug-truncation-overtakes-intact-end.md)
 - [A failed rename stopped a node that discarded log](bugs/bug-truncation-rename-fails.md)

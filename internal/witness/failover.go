@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
@@ -31,6 +32,8 @@ type blocker struct {
 type suspect struct {
 	term        ids.Term
 	suspectedAt time.Time
+	// suspectedBy holds the same for each witness.
+	suspectedBy map[string]time.Time
 	// round is nil while the log waits for its turn. triedAt is when its last turn in these epochs began, or zero.
 	round   *round
 	triedAt time.Time
@@ -38,7 +41,7 @@ type suspect struct {
 	blocker blocker
 }
 
-func (c *Core) handleSuspicion(received *suspicion) {
+func (c *Core) handleSuspicion(from wire.Endpoint, received *suspicion) {
 	host := c.detector.hosts[received.Node]
 	if !c.isLeader() || host == nil {
 		return
@@ -46,23 +49,42 @@ func (c *Core) handleSuspicion(received *suspicion) {
 	for _, process := range host.processes {
 		if slices.Contains(received.Boots, process.boot) {
 			for _, monitor := range process.primaries {
-				c.suspectPrimary(monitor)
+				c.suspectPrimary(monitor, from.Name)
 			}
 		}
 	}
 	for _, log := range received.Logs {
 		if monitor := c.detector.primaries[log]; monitor != nil && monitor.process.host == host {
-			c.suspectPrimary(monitor)
+			c.suspectPrimary(monitor, from.Name)
 		}
 	}
 }
 
-func (c *Core) suspectPrimary(monitor *primaryMonitor) {
+func (c *Core) suspectPrimary(monitor *primaryMonitor, witnessName string) {
 	leading := c.leadership
-	if leading.suspects[monitor.log] == nil {
-		leading.suspects[monitor.log], leading.mayStartRounds = &suspect{term: monitor.term}, true
+	suspected := leading.suspects[monitor.log]
+	if suspected == nil {
+		suspected = &suspect{term: monitor.term, suspectedBy: map[string]time.Time{}}
+		leading.suspects[monitor.log] = suspected
 	}
-	leading.suspects[monitor.log].suspectedAt = c.now
+	isNew := c.hasElapsed(suspected.suspectedBy[witnessName], suspicionTimeout)
+	leading.mayStartRounds = leading.mayStartRounds || isNew && suspected.round == nil
+	suspected.suspectedAt, suspected.suspectedBy[witnessName] = c.now, c.now
+}
+
+// needsRound is false once a log has had its turn, while only a minority suspects its primary.
+// Otherwise one witness that is cut off from a host would make the leader collect the reports of all its logs for ever.
+func (c *Core) needsRound(suspected *suspect) bool {
+	if suspected.triedAt.IsZero() || !c.hasElapsed(suspected.triedAt, roundLifetime) {
+		return true
+	}
+	witnessCount := 0
+	for _, witness := range c.getCluster().Witnesses {
+		if !c.hasElapsed(suspected.suspectedBy[witness.Name], roundLifetime) {
+			witnessCount++
+		}
+	}
+	return witnessCount >= c.getCluster().GetMajority()
 }
 
 // endRound follows a new epoch of log or of the cluster.
@@ -75,7 +97,7 @@ func (c *Core) endRound(log ids.LogID) {
 	if current := c.replica.findConfiguration(log); current == nil || current.Term != suspected.term {
 		delete(c.leadership.suspects, log)
 	} else {
-		*suspected = suspect{term: suspected.term, suspectedAt: suspected.suspectedAt}
+		*suspected = suspect{term: suspected.term, suspectedAt: suspected.suspectedAt, suspectedBy: suspected.suspectedBy}
 	}
 }
 
@@ -115,6 +137,8 @@ func (c *Core) tickFailover() {
 		switch active := suspected.round; {
 		case c.hasElapsed(suspected.suspectedAt, suspicionTimeout) || c.isHalted(log):
 			delete(leading.suspects, log)
+		case !c.needsRound(suspected):
+			suspected.round, suspected.blocker = nil, blocker{}
 		case active == nil:
 			leading.mayStartRounds = true
 		default:
@@ -131,15 +155,19 @@ func (c *Core) tickFailover() {
 func (c *Core) startRounds() {
 	leading := c.leadership
 	var waiting, blocked []ids.LogID
+	roundCount := 0
 	for log, suspected := range leading.suspects {
 		if suspected.round == nil {
-			waiting = append(waiting, log)
-		} else if c.hasElapsed(suspected.triedAt, 2*roundTimeout) {
+			if c.needsRound(suspected) {
+				waiting = append(waiting, log)
+			}
+			continue
+		}
+		if roundCount++; c.hasElapsed(suspected.triedAt, roundLifetime) {
 			blocked = append(blocked, log)
 		}
 	}
-	roundCount := len(leading.suspects) - len(waiting)
-	if len(waiting) > 0 && len(leading.suspects) > maxRounds/2 {
+	if len(waiting) > 0 && roundCount+len(waiting) > maxRounds/2 {
 		for _, log := range blocked {
 			leading.suspects[log].round = nil
 		}

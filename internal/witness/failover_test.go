@@ -79,6 +79,10 @@ func TestMinorityOfWitnessesFailsOverNoLog(t *testing.T) {
 	c.blockLinks([]string{c.findLeader()}, []string{"main-2"})
 	c.runFor(2 * topology.DefaultFailureTimeout)
 	c.requireFailover(terms, nil, 0)
+	led := c.listLogsLedBy("main-2")
+	require.Equal(t, "the count of lasting rounds", len(c.hosts[c.findLeader()].core.listRounds(led[0])), 0)
+	c.killHost("main-2")
+	c.requireFailover(terms, led, 150*time.Millisecond)
 }
 
 func TestPauseCoversEveryLog(t *testing.T) {
@@ -201,7 +205,7 @@ func TestBlockedLogsDelayNoOtherFailover(t *testing.T) {
 	c.waitUntilLogsAreHealthy(5 * time.Second)
 	c.killHost("east-1")
 	c.killHost("west-1")
-	c.runFor(3 * time.Second)
+	c.runFor(roundLifetime + time.Second)
 	terms := c.listTerms()
 	c.killHost(getPrimaryMember(&log.Configuration).Name)
 	c.requireFailover(terms, []ids.LogID{log.Log}, 150*time.Millisecond)

@@ -179,7 +179,7 @@ func (c *Core) dispatchMessage(from wire.Endpoint, content message) {
 		c.handleDivergence(from)
 	case c.getCluster().FindWitnessByName(from.Name) == nil:
 	case content.Suspicion != nil:
-		c.handleSuspicion(content.Suspicion)
+		c.handleSuspicion(from, content.Suspicion)
 	case content.VoteRequest != nil:
 		c.handleVoteRequest(from, content.VoteRequest)
 	case content.VoteReply != nil:
