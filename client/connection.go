@@ -43,8 +43,8 @@ type connection struct {
 	// inputID is the link that the node has selected, and inputLink is nil unless that is open.
 	inputID   wire.LinkSelect
 	inputLink *link
-	// hasSelection is true once the node has selected a link.
-	hasSelection bool
+	// lastRefusal is the last frame, if that was an Error for no open link. It then says why the connection ends.
+	lastRefusal error
 	// inputTime is when a frame last arrived while the connection had several links.
 	inputTime time.Time
 	sender
@@ -93,7 +93,7 @@ func (n *connection) reportFailure(err error) {
 	n.group.mutex.Lock()
 	defer n.group.unlockGroup()
 	n.retire()
-	n.isConnected, err = false, cmp.Or(n.closeCause, err)
+	n.isConnected, err = false, cmp.Or(n.closeCause, n.lastRefusal, err)
 	if _, isInvalid := errors.AsType[*pki.InvalidServerError](err); isInvalid {
 		err = session.NodeCertificateError{Cause: err}
 	}
@@ -143,11 +143,12 @@ func (n *connection) handleFrame(frameType wire.Type, body []byte, readErr error
 		}
 	}
 	l := n.inputLink
+	n.lastRefusal = nil
 	switch {
 	case frameType == wire.TypeLinkSelect:
 		selected, err := wire.ParseLinkSelect(body)
 		if err == nil {
-			n.inputID, n.inputLink, n.hasSelection = *selected, n.links[*selected], true
+			n.inputID, n.inputLink = *selected, n.links[*selected]
 		}
 		return err
 	case frameType == wire.TypeKeepalive: // The requests of the other links wait behind the upload.
@@ -164,9 +165,8 @@ func (n *connection) handleFrame(frameType wire.Type, body []byte, readErr error
 			n.cluster.LearnLocation(time.Now(), location)
 		}
 		return err
-	case !n.hasSelection: // The node may have refused the Hello.
-		return readErr
 	default:
+		n.lastRefusal = readErr
 		return nil
 	}
 }

@@ -40,6 +40,7 @@ type fakeHost struct {
 	// records maps the name of each log that the process knows to its *topology.View.
 	records                      sync.Map
 	connectionCount, appendCount atomic.Int64
+	isRefusing                   atomic.Bool
 }
 
 // fakeLink sends the frames of one link.
@@ -156,7 +157,10 @@ func (a linkAppend) answer(code wire.Code, offset Offset) {
 }
 
 func (h *fakeHost) serveClient(ctx context.Context, conn *transport.Conn) {
-	h.connectionCount.Add(1)
+	if h.connectionCount.Add(1); h.isRefusing.Load() {
+		conn.Refuse(wire.NewError(wire.CodeForbidden, "revoked"))
+		return
+	}
 	for link := (fakeLink{conn: conn}); ; {
 		frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
 		if err != nil {

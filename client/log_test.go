@@ -249,3 +249,23 @@ func TestSilenceReplacesTheConnectionOnlyIfNoLogIsAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestClosingAPipelineRefusesTheAppendThatWaitsForItsLog(t *testing.T) {
+	f := newFakeLogs(t)
+	f.lacksQuorum.Store(true)
+	handle := f.newClient(1).Log("orders")
+	pipeline, submitted := handle.NewPipeline(t.Context()), make(chan error)
+	go func() { submitted <- pipeline.Append(func(Offset, error) {}, nil) }()
+	require.WaitUntil(t, time.Minute, "a lookup has failed", func() bool {
+		return strings.Contains(handle.log.explainLookupDelay().Error(), "witness witness: no quorum")
+	})
+	expectError(t, pipeline.Close(), ErrRefused, ErrClosed)
+	expectError(t, receive(t, submitted), ErrRefused, ErrClosed)
+}
+
+func TestRefusalOfAConnectionReachesItsHandles(t *testing.T) {
+	f := newFakeLogs(t)
+	f.commit(f.newRecord("orders", 1, 1, 0))
+	f.hosts[0].isRefusing.Store(true)
+	expectRefused(t, f.newClient(1).Log("orders"), ErrForbidden)
+}

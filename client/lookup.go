@@ -32,6 +32,8 @@ type lookupQueue struct {
 	mutex sync.Mutex
 	// running is nil between lookups.
 	running *lookup
+	// lastErr is why the last lookup had no result, or nil.
+	lastErr error
 }
 
 // lookup is one attempt to bind a log. It outlives a call, or calls with short timeouts would never get past a silent witness.
@@ -50,7 +52,6 @@ func (c *Client) bindLog(ctx context.Context) error {
 	if err := topology.ValidateLogName(c.GetLogName()); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidLogName, err)
 	}
-	lastErr := errors.New("no witness or node has answered")
 	// A lookup that began before this call may miss a log that was created in between.
 	earlier, delay := c.log.lookups.getRunning(), time.Duration(0)
 	for retryTime := time.After(0); ctx.Err() == nil && c.lifetime.Err() == nil; {
@@ -75,14 +76,21 @@ func (c *Client) bindLog(ctx context.Context) error {
 		case current.isFinal && current != earlier:
 			return current.err
 		case !current.isFinal:
-			lastErr, delay = current.err, lookupBackoff.GetNextDelay(delay)
+			delay = lookupBackoff.GetNextDelay(delay)
 		}
 		retryTime = time.After(delay)
 	}
 	if c.lifetime.Err() != nil {
 		return context.Cause(c.lifetime)
 	}
-	return fmt.Errorf("%w: cannot find log %q: %w", getContextError(ctx), c.GetLogName(), lastErr)
+	return fmt.Errorf("%w: %w", getContextError(ctx), c.log.explainLookupDelay())
+}
+
+// explainLookupDelay returns what keeps the log from being bound.
+func (l *boundLog) explainLookupDelay() error {
+	l.lookups.mutex.Lock()
+	defer l.lookups.mutex.Unlock()
+	return fmt.Errorf("cannot find log %q: %w", l.GetLogName(), cmp.Or(l.lookups.lastErr, errors.New("no quorum of witnesses has answered")))
 }
 
 func (q *lookupQueue) getRunning() *lookup {
@@ -104,7 +112,9 @@ func (c *Client) joinLookup() *lookup {
 			started.isFinal, started.err = c.cluster.lookUpLog(c.log)
 			queue.mutex.Lock()
 			defer queue.mutex.Unlock()
-			queue.running = nil
+			if queue.running, queue.lastErr = nil, nil; !started.isFinal {
+				queue.lastErr = started.err
+			}
 		}()
 	}
 	return queue.running
@@ -122,10 +132,12 @@ func (c *cluster) lookUpLog(log *boundLog) (isFinal bool, err error) {
 	}
 	view := c.GetView()
 	servers := slices.Concat(view.Witnesses, view.Candidates)
-	search := &logSearch{cluster: c, log: log, answers: make(chan logAnswer, len(view.Witnesses)+len(servers)), pending: map[string]int{}}
+	search := &logSearch{cluster: c, log: log, answers: make(chan logAnswer, len(view.Witnesses)+len(servers)), pending: map[string]bool{}}
 	witnesses, suspected := slices.Clone(view.Witnesses), c.silentServers.listSuspected()
 	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	slices.SortStableFunc(witnesses, func(a, b Endpoint) int { return suspected[a.Name].Compare(suspected[b.Name]) })
+	slices.SortStableFunc(witnesses, func(a, b Endpoint) int {
+		return suspected[getSuspectKey(a, true)].Compare(suspected[getSuspectKey(b, true)])
+	})
 	for _, witness := range witnesses {
 		search.askServer(witness, true)
 		search.awaitAnswers(lookupHedgeDelay, search.hasOnlySilentServers)
@@ -156,8 +168,8 @@ type logSearch struct {
 	cluster *cluster
 	log     *boundLog
 	answers chan logAnswer
-	// pending counts the unanswered requests of each server that has any.
-	pending map[string]int
+	// pending has the result of getSuspectKey for each unanswered request.
+	pending map[string]bool
 
 	// newest is the most recently created log of that name, or nil. isConfirmed makes it final.
 	newest      *topology.View
@@ -168,32 +180,40 @@ type logSearch struct {
 }
 
 type logAnswer struct {
-	server         string
+	server         Endpoint
 	isLinearizable bool
 	configuration  *topology.View
 	err            error
 }
 
+// getSuspectKey keeps the two kinds of request apart: a witness without a quorum is silent only to a linearizable one.
+func getSuspectKey(server Endpoint, isLinearizable bool) string {
+	return fmt.Sprint(server.Name, " ", isLinearizable)
+}
+
 // askServer starts a request, which may outlive the lookup to show that a silent server is back.
 func (s *logSearch) askServer(server Endpoint, isLinearizable bool) {
-	if s.isConfirmed {
+	key := getSuspectKey(server, isLinearizable)
+	if s.isConfirmed || s.pending[key] {
 		return
 	}
 	s.requestCount++
-	s.pending[server.Name]++
-	s.cluster.silentServers.markAsked(server.Name)
+	s.pending[key] = true
+	s.cluster.silentServers.markAsked(key)
 	go func() {
+		startTime := time.Now()
 		configuration, err := s.cluster.fetchLog(context.Background(), s.log, server, isLinearizable)
-		s.cluster.silentServers.setSuspected(server.Name, errors.Is(err, context.DeadlineExceeded))
-		s.answers <- logAnswer{server.Name, isLinearizable, configuration, err}
+		hasFailed := err != nil && !errors.Is(err, ErrUnknownLog)
+		s.cluster.silentServers.setSuspected(key, hasFailed && time.Since(startTime) > suspicionDelay)
+		s.answers <- logAnswer{server, isLinearizable, configuration, err}
 	}()
 }
 
 // hasOnlySilentServers reports whether every server that owes an answer has been silent for long, in this lookup or an earlier one.
 func (s *logSearch) hasOnlySilentServers() bool {
 	suspected := s.cluster.silentServers.listSuspected()
-	for name := range s.pending {
-		if _, isSuspected := suspected[name]; !isSuspected {
+	for key := range s.pending {
+		if _, isSuspected := suspected[key]; !isSuspected {
 			return false
 		}
 	}
@@ -212,9 +232,7 @@ func (s *logSearch) awaitAnswers(timeout time.Duration, isComplete func() bool) 
 }
 
 func (s *logSearch) applyAnswer(answer logAnswer) {
-	if s.pending[answer.server]--; s.pending[answer.server] == 0 {
-		delete(s.pending, answer.server)
-	}
+	delete(s.pending, getSuspectKey(answer.server, answer.isLinearizable))
 	switch found := answer.configuration; {
 	case answer.isLinearizable && (found != nil || errors.Is(answer.err, ErrUnknownLog)):
 		s.newest, s.isConfirmed = found, true
@@ -223,9 +241,9 @@ func (s *logSearch) applyAnswer(answer logAnswer) {
 			s.newest = found
 		}
 	case answer.isLinearizable:
-		s.witnessErr = fmt.Errorf("witness %s: %w", answer.server, describeEOF(answer.err))
+		s.witnessErr = fmt.Errorf("witness %s: %w", answer.server.Name, describeEOF(answer.err))
 	}
 	if isRejection(answer.err) {
-		s.rejectionCount, s.rejection = s.rejectionCount+1, fmt.Errorf("%s: %w", answer.server, answer.err)
+		s.rejectionCount, s.rejection = s.rejectionCount+1, fmt.Errorf("%s: %w", answer.server.Name, answer.err)
 	}
 }

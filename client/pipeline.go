@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/epochlog/epochlog/internal/protocol/producer"
@@ -21,12 +23,17 @@ type Pipeline struct {
 	next wire.Condition
 	// start is the argument of StartAfter, if the Client was not bound then.
 	start atomic.Pointer[Cursor]
+	// Close ends openContext, and so the appends that wait for the log's ID. It then waits for their read locks of binding.
+	openContext context.Context //nolint:containedctx // As ctx.
+	endOpen     context.CancelFunc
+	binding     sync.RWMutex
 }
 
 // NewPipeline returns a Pipeline whose appends are retried until ctx ends, as
 // in [Client.Append]. The caller must close it.
 func (c *Client) NewPipeline(ctx context.Context) *Pipeline {
 	p := &Pipeline{client: c, ctx: ctx, stream: producer.Stream{Ordered: true}, next: wire.NoCondition()}
+	p.openContext, p.endOpen = context.WithCancel(ctx)
 	p.stopWatching = context.AfterFunc(ctx, func() { c.cancelStream(ctx, &p.stream) })
 	return p
 }
@@ -70,13 +77,18 @@ func (p *Pipeline) StartAfter(last Cursor) {
 
 // prepareAppend binds the Client, and ends the Pipeline if that fails or start belongs to another log.
 func (p *Pipeline) prepareAppend() error {
-	c := p.client
-	err := c.bindLog(p.ctx)
-	if start := p.start.Load(); err == nil && start != nil {
-		err = c.checkCursor(p.ctx, *start)
+	c, start := p.client, p.start.Load()
+	if start == nil && c.log.isBound() {
+		return nil
 	}
+	p.binding.RLock()
+	defer p.binding.RUnlock()
+	err := c.checkCursor(p.openContext, *cmp.Or(start, new(Cursor)))
 	if err == nil {
 		return nil
+	}
+	if p.openContext.Err() != nil && p.ctx.Err() == nil {
+		err = ErrClosed
 	}
 	err = producer.Refuse(err)
 	c.mutex.Lock()
@@ -171,8 +183,11 @@ func (p *Pipeline) Flush() error {
 // instead, end its context first.
 func (p *Pipeline) Close() error {
 	defer p.stopWatching()
+	p.endOpen()
+	p.binding.Lock()
 	p.client.mutex.Lock()
 	p.client.session.Producer.CloseStream(&p.stream, ErrClosed)
 	p.client.unlock()
+	p.binding.Unlock()
 	return p.Flush()
 }

@@ -180,6 +180,9 @@ func (r *Reader) awaitFetch(ctx context.Context) error {
 }
 
 func (r *Reader) explainDelay(cause error) error {
+	if !r.client.log.isBound() {
+		return fmt.Errorf("%w: %w", cause, r.client.log.explainLookupDelay())
+	}
 	if lastErr := r.getStatus().lastErr; lastErr != nil {
 		return fmt.Errorf("%w: %w", cause, lastErr)
 	}
