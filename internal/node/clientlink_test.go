@@ -5,9 +5,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 // sharedClient is a connection with several links, each of which has its own producer.
@@ -93,4 +96,26 @@ func TestEachLinkHoldsItsOwnLocate(t *testing.T) {
 	c.openLink(wire.LinkSelect{Serial: 3})
 	c.receiveOn(heldID, wire.TypeLocation)
 	require.Equal(t, "subscribed links", len(n.announcer.listLinks(ids.DefaultLog)), 3)
+}
+
+func TestLinkIsToldOfItsLogsSwitchoverAndDeletionUnasked(t *testing.T) {
+	nodes := startCluster(t, 1, func(*config.Node) {}, "main-1", "main-2")
+	logs := nodes[0].createLogs(1)
+	appendToEach(logs, 1, nodes...)
+	id, standby := wire.LinkSelect{Log: logs[1].id}, nodes[0]
+	if standby.selectLog(logs[1]).isWritable() {
+		standby = nodes[1]
+	}
+	c := &sharedClient{testClient: standby.connect(wire.ServiceClient)}
+	c.openLink(id)
+	awaitLocation := func(isExpected func(*wire.Location) bool) {
+		for !isExpected(must(wire.ParseJSON[wire.Location](c.receiveOn(id, wire.TypeLocation)))(t)) {
+			continue
+		}
+	}
+	standby.submitChanges(witness.Request{Change: topology.Change{Kind: topology.KindRequestSwitchover, Log: id.Log, Name: standby.process.Name}})
+	awaitLocation(func(location *wire.Location) bool { return location.IsPrimary })
+	standby.submitChanges(witness.Request{Change: topology.Change{Kind: topology.KindDeleteLog, Log: id.Log}})
+	awaitLocation(func(location *wire.Location) bool { return location.Refusal != nil })
+	require.Equal(t, "subscribed links", len(standby.announcer.listLinks(id.Log)), 0)
 }
