@@ -37,7 +37,20 @@ Records a second, in three alternating runs:
 | 4 connections, depth 32, 100 B | 95,443, 104,737, 99,411 | 107,478, 111,100, 95,548 |
 | 200 connections, 1 KiB | 29,272, 28,576, 27,813 | 28,871, 28,337, 26,746 |
 
+## Many handles
+
+300 handles of one client against the same kind of cluster, one run each:
+
+| Case | Result |
+|---|---|
+| Binding all names at once | 0.27 to 0.37 s |
+| With every witness frozen | 1.1 s |
+| With one witness left, which has no quorum | 2.0 s |
+| The client process when idle | 4 goroutines, 13 descriptors, 2.4 MB of heap |
+
 ## What failed
 
+- A witness without a quorum holds a linearizable read, but answers any other at once. While both counted as one sign of life, each lookup waited for it again, and 300 took 4.8 s.
+- `Pipeline.Close` did not wait for an append that was still looking up its log, so `epochlog append` lost the cause of its failure.
 - A search counted as exhausted once every node had failed, and any one rejection was then final. A node without the log fails too, so a seed whose address another cluster had taken over failed the first appends of a new log.
   Now only a member's rejection counts once a node has answered that it lacks the log.
