@@ -163,6 +163,18 @@ func TestLogsAreFoundWhileTheWitnessesAreDown(t *testing.T) {
 	referral := callProcess(t, cluster, "east-1", "GET", "/v1/logs/orders/bounds", "")
 	require.Equal(t, "referral", referral.Primary.Name, listLogs(t, cluster, "orders")[0].Primary)
 	callProcess(t, cluster, "east-1", "GET", "/v1/logs/nothing/bounds", "").expect(t, 503, "unavailable")
+
+	// Restarted witnesses that miss one of their own need an override of the cluster, whichever log the operator looks at.
+	const override = "epochlog failover --log default --trust-disks"
+	orders := cluster.ForLog("orders")
+	cluster.Must(cluster.Kill("east-1"))
+	cluster.Must(cluster.Start("witness-1", "witness-2"))
+	orders.AwaitFullStatus("the status suggests "+override, func(status *admin.Status) bool {
+		return slices.ContainsFunc(status.Findings, func(finding admin.Finding) bool { return finding.Command == override })
+	})
+	expectRun(t, orders, exitRefused, "failover --trust-disks --yes", override)
+	expectRun(t, orders, 0, strings.TrimPrefix(override, "epochlog ")+" --yes")
+	orders.AwaitStatus("the log has a witness majority", func(status *admin.Status) bool { return status.WitnessMajority && status.Writable })
 }
 
 func TestChangeOfNodesWaitsForAllLogs(t *testing.T) {

@@ -216,9 +216,13 @@ func (c *Client) GetConfiguration(ctx context.Context) (*topology.View, error) {
 // collectWitnessStatus is collectStatus until hasWitnessLeader. If no process has answered within ReplyTimeout,
 // the caller's own host may have stalled, so one more round follows with slowReplyTimeout.
 func (c *Client) collectWitnessStatus(ctx context.Context) (*Status, error) {
+	return c.collectWitnessStatusWithin(ctx, c.ReplyTimeout)
+}
+
+func (c *Client) collectWitnessStatusWithin(ctx context.Context, replyTimeout time.Duration) (*Status, error) {
 	startedAt := time.Now()
-	status, err := c.collectStatus(ctx, hasWitnessLeader)
-	if err != nil && !IsUnknownLog(err) && ctx.Err() == nil && time.Since(startedAt) >= c.ReplyTimeout {
+	status, err := c.collectStatusWithin(ctx, replyTimeout, hasWitnessLeader)
+	if err != nil && !IsUnknownLog(err) && ctx.Err() == nil && time.Since(startedAt) >= replyTimeout {
 		return c.collectStatusWithin(ctx, slowReplyTimeout, hasWitnessLeader)
 	}
 	return status, err

@@ -109,9 +109,13 @@ func (c *Client) resolveLog(ctx context.Context) error {
 	if err := topology.ValidateLogName(c.logName); err != nil {
 		return err
 	}
-	cluster, err := c.root.LocateLog(ctx)
-	if err != nil {
-		return err
+	cluster := c.root.LearnConfiguration(nil)
+	if cluster == nil {
+		status, err := c.root.collectWitnessStatusWithin(ctx, c.ReplyTimeout)
+		if err != nil {
+			return err
+		}
+		cluster = status.Configuration
 	}
 	configuration, err := c.readLogFromWitnesses(ctx, cluster)
 	if err != nil && !IsUnknownLog(err) {
@@ -123,7 +127,7 @@ func (c *Client) resolveLog(ctx context.Context) error {
 	return err
 }
 
-// LocateLog returns the configuration that the client knows, and asks for one only if it knows none.
+// LocateLog is GetConfiguration for a caller that accepts the configuration with which the name was resolved, or any later one.
 func (c *Client) LocateLog(ctx context.Context) (*topology.View, error) {
 	if err := c.resolveLog(ctx); err != nil {
 		return nil, err
