@@ -23,6 +23,14 @@ through a suggested command, an environment variable, or a name that was deleted
 | A change with a pattern | Plan all, ask once, then commit and wait for eight logs at a time. | One Raft entry: the guards need each log's status. |
 | The pace of `verify` | It slows while any log on the node grows, since they share the disk. | The verified log alone: an idle one would be read at full speed beside a busy one. |
 
+## What failed
+
+- A node first described its replicas one after another, and each status waits for a round of the committer. With 1,000 idle logs on four nodes that shared three cores,
+  no node answered within 3 s, and `log create` never saw its logs writable. With 256 queries in each round, `log list` took 0.6 to 1.0 s there.
+  The response's header now goes first, so a frozen process still costs only the reply timeout.
+- A replica that its node could not open looked like an unreachable node, for which `status` suggested `standby remove`: a removal from every log. It is a finding of its own now.
+- `inspect` on a log's own directory would have missed the records that only the journal, beside it, has.
+
 ## Limits
 
 - `check`, `policy` and `switchover` with a pattern cost a status round for each log.

@@ -187,10 +187,11 @@ func (c *Client) ListLogs(ctx context.Context, pattern string) (*LogList, error)
 	return c.GetClusterClient().listLogs(ctx, pattern, func(status *Status) []wire.Endpoint { return listEndpoints(status.Configuration) })
 }
 
-// ListLogRecords is ListLogs for a caller that needs only each LogRecord and LogMove. It asks the witnesses' leader alone, if there is one.
+// ListLogRecords is ListLogs for a caller that needs only each LogRecord and LogMove. It normally asks the witnesses' leader alone.
 func (c *Client) ListLogRecords(ctx context.Context, pattern string) (*LogList, error) {
 	return c.GetClusterClient().listLogs(ctx, pattern, func(status *Status) []wire.Endpoint {
-		if leader := findWitnessLeader(status); hasWitnessLeader(status) {
+		// Witnesses that have lost epochs may lack logs which the nodes have.
+		if leader := findWitnessLeader(status); hasWitnessLeader(status) && !leader.report.Halted && !leader.report.IsRecovering {
 			return []wire.Endpoint{{Name: leader.Name, Address: leader.Address}}
 		}
 		return listEndpoints(status.Configuration)

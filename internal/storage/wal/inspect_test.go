@@ -79,3 +79,12 @@ func TestInspectStopsAtTheVisitorsError(t *testing.T) {
 	require.ErrorIs(t, err, expected)
 	require.Equal(t, "visit count", visitCount, 1)
 }
+
+func TestInspectFindsTheJournaledLogOfAnotherLog(t *testing.T) {
+	t.Parallel()
+	first, second := newDeletableLog(t)
+	first.memory.Crash()
+	report, batches := inspectReadOnly(t, first.memory, first.store.getLogDirectory(secondLogID))
+	require.Equal(t, "whether some log is in the journal alone", report.JournalBytes > 0, true)
+	require.Equal(t, "batches", batches, second.getBytes(0, len(second.batches)))
+}
