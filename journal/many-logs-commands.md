@@ -29,6 +29,7 @@ through a suggested command, an environment variable, or a name that was deleted
   no node answered within 3 s, and `log create` never saw its logs writable. With 256 queries in each round, `log list` took 0.6 to 1.0 s there.
   The response's header now goes first, so a frozen process still costs only the reply timeout.
 - A replica that its node could not open looked like an unreachable node, for which `status` suggested `standby remove`: a removal from every log. It is a finding of its own now.
+- `standby add --wait` first waited only for logs whose next step was to add that node. It returned early while the witnesses' leader had not reached the node yet. It now waits for every log whose placement lacks the node.
 - `inspect` on a log's own directory would have missed the records that only the journal, beside it, has.
 
 ## Limits

@@ -73,6 +73,9 @@ func nameLogInError(log *admin.Client, err error) error {
 	return fmt.Errorf("log %s: %w", log.GetLogName(), explainLogError(err, log.GetLogName()))
 }
 
+// changeBuilder returns the change of one log.
+type changeBuilder func(log *admin.Client) (topology.Change, error)
+
 // logChange is the part of one log in a change of several, and its --json output.
 type logChange struct {
 	Name string `json:"name"`
@@ -83,7 +86,7 @@ type logChange struct {
 }
 
 // runChangeOnLogs is runChange for several logs. It plans all changes, and commits none if a plan is refused. It asks at most once.
-func (f *changeFlags) runChangeOnLogs(command *cobra.Command, logs []*admin.Client, buildChange func(*admin.Client) (topology.Change, error)) error {
+func (f *changeFlags) runChangeOnLogs(command *cobra.Command, logs []*admin.Client, buildChange changeBuilder) error {
 	if f.ifEpoch != 0 && len(logs) > 1 {
 		return newUsageError("--if-epoch needs a single log, since each has its own epochs, but %d are selected", len(logs))
 	}
@@ -123,7 +126,7 @@ func (f *changeFlags) runChangeOnLogs(command *cobra.Command, logs []*admin.Clie
 	return f.finishLogChanges(command, logs, changes, failures)
 }
 
-func (f *changeFlags) planLogChange(ctx context.Context, log *admin.Client, buildChange func(*admin.Client) (topology.Change, error)) (logChange, error) {
+func (f *changeFlags) planLogChange(ctx context.Context, log *admin.Client, buildChange changeBuilder) (logChange, error) {
 	change, err := buildChange(log)
 	if err != nil {
 		return logChange{}, err
@@ -167,7 +170,8 @@ func (f *changeFlags) finishLogChanges(command *cobra.Command, logs []*admin.Cli
 	if status == exitRefused && slices.ContainsFunc(changes, isCommitted) {
 		status = exitError
 	}
-	return errors.Join(withExitStatus(status, errors.Join(failures...)), printReport(command, map[string]any{"logs": changes}, func(output io.Writer) {
+	err := withExitStatus(status, errors.Join(failures...))
+	return errors.Join(err, printReport(command, map[string]any{"logs": changes}, func(output io.Writer) {
 		for _, entry := range changes {
 			if isCommitted(entry) && entry.Progress != nil && entry.Progress.Done {
 				fmt.Fprintf(output, "%s: Done: %s\n", entry.Name, sanitizeText(entry.Progress.Message))

@@ -43,7 +43,7 @@ func openInspectTarget(command *cobra.Command, directory string) (*inspectTarget
 	matches := slices.DeleteFunc(slices.Clone(inspection.Logs), func(id ids.LogID) bool { return target.names[id] != name })
 	if len(matches) != 1 {
 		inspection.Close()
-		return nil, fmt.Errorf("%s has %d logs named %q, expected 1; without --log and %s, the command lists the logs and their directories",
+		return nil, fmt.Errorf("%s has %d logs named %q, expected 1; without --log and %s, the command lists the logs",
 			directory, len(matches), name, logVariable)
 	}
 	target.log = matches[0]
@@ -86,7 +86,8 @@ func (t *inspectTarget) inspectAllLogs(selected *wal.Report, visit func(record.B
 		if err != nil {
 			log.Result = err.Error()
 		} else {
-			log.FirstOffset, log.EndOffset, log.Bytes = report.First.Offset, report.End.Offset, int64(report.End.Position-report.First.Position)
+			log.FirstOffset, log.EndOffset = report.First.Offset, report.End.Offset
+			log.Bytes = int64(report.End.Position - report.First.Position)
 		}
 		if err == nil && len(report.Damage) > 0 {
 			log.Result = "damaged"
@@ -117,7 +118,8 @@ func writeStoredLogs(output io.Writer, logs []storedLog) {
 	rows := [][]string{{"LOG", "FIRST OFFSET", "END OFFSET", "SIZE", "RESULT", "DIRECTORY"}}
 	for _, log := range logs {
 		rows = append(rows, []string{
-			cmp.Or(log.Name, "?"), fmt.Sprint(log.FirstOffset), fmt.Sprint(log.EndOffset), units.FormatBytes(log.Bytes), log.Result, log.Directory,
+			cmp.Or(log.Name, "?"), fmt.Sprint(log.FirstOffset), fmt.Sprint(log.EndOffset),
+			units.FormatBytes(log.Bytes), log.Result, log.Directory,
 		})
 	}
 	fmt.Fprint(output, "\nThat is the log default. The directory has these logs:\n")

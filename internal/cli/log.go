@@ -60,18 +60,20 @@ func warnOfIncompleteList(command *cobra.Command, list *admin.LogList) {
 func writeLogList(output io.Writer, list *admin.LogList) {
 	rows := [][]string{{"LOG", "WRITES", "PRIMARY", "EPOCH", "SAVED OFFSET", "SIZE", "PLACEMENT", "STANDBYS"}}
 	var findings []admin.Finding
+	addFinding := func(severity admin.Severity, command, format string, values ...any) {
+		findings = append(findings, admin.Finding{Severity: severity, Message: fmt.Sprintf(format, values...), Command: command})
+	}
 	for _, log := range list.Logs {
 		writes, placement := "accepted", log.Placement
 		if !log.Writable {
 			writes = "NOT ACCEPTED"
-			findings = append(findings, admin.Finding{Severity: admin.SeverityCritical, Message: log.Name + ": " + log.Reason, Command: log.Command})
+			addFinding(admin.SeverityCritical, log.Command, "%s: %s", log.Name, log.Reason)
 		}
 		for _, node := range slices.Sorted(maps.Keys(log.Failures)) {
-			message := fmt.Sprintf("the replica of %s on %s has failed: %s", log.Name, node, log.Failures[node])
-			findings = append(findings, admin.Finding{Severity: admin.SeverityWarning, Message: message})
+			addFinding(admin.SeverityWarning, "", "the replica of %s on %s has failed: %s", log.Name, node, log.Failures[node])
 		}
 		if log.IsMoveBlocked {
-			findings = append(findings, admin.Finding{Severity: admin.SeverityWarning, Message: log.Name + " cannot get its placement: " + log.Move})
+			addFinding(admin.SeverityWarning, "", "%s cannot get its placement: %s", log.Name, log.Move)
 		}
 		if log.Move != "" {
 			placement += " (moving)"
@@ -86,7 +88,7 @@ func writeLogList(output io.Writer, list *admin.LogList) {
 		})
 	}
 	for _, name := range slices.Sorted(maps.Keys(list.Unreachable)) {
-		findings = append(findings, admin.Finding{Severity: admin.SeverityWarning, Message: name + " is unreachable: " + list.Unreachable[name]})
+		addFinding(admin.SeverityWarning, "", "%s is unreachable: %s", name, list.Unreachable[name])
 	}
 	writeTable(output, rows)
 	if len(findings) > 0 {
@@ -109,7 +111,8 @@ func formatStandbys(log admin.LogRecord, unreadable []string) string {
 }
 
 func addPlacementFlags(command *cobra.Command, replicas, homeSite *string, defaultReplicas, defaultSite string) {
-	command.Flags().StringVar(replicas, "replicas", "", "`counts` by site such as main=4,east=1, all for every node, or auto (default "+defaultReplicas+")")
+	command.Flags().StringVar(replicas, "replicas", "",
+		"`counts` by site such as main=4,east=1, all for every node, or auto (default "+defaultReplicas+")")
 	command.Flags().StringVar(homeSite, "home-site", "", "`name` of the site that is to have the primary (default "+defaultSite+")")
 }
 

@@ -84,7 +84,8 @@ func createLogs(command *cobra.Command, client *admin.Client, flags *changeFlags
 		ctx, cancel := flags.limitWait(command.Context())
 		defer cancel()
 		line := newProgressLine(command.ErrOrStderr())
-		progress, waitErr := client.WaitUntilLogsAreWritable(ctx, response.Logs, func(progress admin.Progress) { line.showStage(progress.Message) })
+		showProgress := func(progress admin.Progress) { showChangeProgress(line, progress) }
+		progress, waitErr := client.WaitUntilLogsAreWritable(ctx, response.Logs, showProgress)
 		line.finish()
 		report.Progress, err = &progress, reportProgress(command, progress, waitErr, "the logs exist")
 	}

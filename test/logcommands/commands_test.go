@@ -59,6 +59,7 @@ func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 	cluster := startCluster(t)
 	expectRun(t, cluster, 0, "log create pair --replicas main=2 --wait", "Caution: pair: the loss of one node stops writes")
 	expectRun(t, cluster, 1, "check --log pair", "the loss of one node stops writes", "epochlog log place pair")
+	primary := listLogs(t, cluster, "pair")[0].Primary
 	for _, test := range []struct {
 		status            int
 		commandLine, text string
@@ -84,7 +85,7 @@ func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 		{exitUsage, "trim 0 --log pa*", "acts on one log"},
 		{exitUsage, "check --log [", "malformed"},
 		{exitUsage, "standby remove east-1 --yes --log pair", "whole cluster"},
-		{exitRefused, "standby remove " + listLogs(t, cluster, "pair")[0].Primary + " --yes --log pair --allow-history-loss", "is not retiring"},
+		{exitRefused, "standby remove " + primary + " --yes --log pair --allow-history-loss", "is not retiring"},
 		{exitUsage, "failover pause --log pair", "whole cluster"},
 		{exitUsage, "policy set failure_timeout 3s --log pair", "belongs to all logs"},
 		{exitUsage, "standby set east-1 sync_eligible false --log pair", "belongs to all logs"},
@@ -191,7 +192,8 @@ func TestChangeOfNodesWaitsForAllLogs(t *testing.T) {
 	}
 	process, err := cluster.AddProcess("main-4", "main", false)
 	cluster.Must(err)
-	expectRun(t, cluster, 0, "standby add main-4 --site main --wait --address "+process.Address, "also copies the log everywhere", "epochlog rebalance")
+	expectRun(t, cluster, 0, "standby add main-4 --site main --wait --address "+process.Address,
+		"also copies the log everywhere", "epochlog rebalance")
 	require.Equal(t, "replicas on the new node", countReplicas("main-4"), 2)
 
 	expectRun(t, cluster, 0, "rebalance --dry-run", "to main-4")

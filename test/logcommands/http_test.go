@@ -28,7 +28,8 @@ type reply struct {
 // callProcess sends a request with the administrator's certificate, and a JSON body unless that is empty.
 func callProcess(t *testing.T, cluster *clustertest.Cluster, name, method, path, body string) reply {
 	t.Helper()
-	request, err := http.NewRequestWithContext(cluster.NewContext(), method, "https://"+cluster.FindProcess(name).Address+path, strings.NewReader(body))
+	target := "https://" + cluster.FindProcess(name).Address + path
+	request, err := http.NewRequestWithContext(cluster.NewContext(), method, target, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := cluster.GetAdmin().GetHTTPClient().Do(request)
@@ -80,7 +81,8 @@ func TestHTTPServesEachLogAndNeverItsSuccessor(t *testing.T) {
 	call("east-1", "GET", path+"/readyz", "").expect(t, 503, "unavailable")
 	for _, name := range []string{"east-1", "witness-1"} {
 		require.Equal(t, "count of logs", len(call(name, "GET", "/v1/logs?pattern=o*", "").expect(t, 200, "").Logs), 1)
-		require.Equal(t, "whether the status is the log's", strings.Contains(call(name, "GET", path+"/status", "").body, `"log":"orders"`), true)
+		status := call(name, "GET", path+"/status", "")
+		require.Equal(t, "whether the status is the log's", strings.Contains(status.body, `"log":"orders"`), true)
 		call(name, "GET", "/v1/logs/nothing/status", "").expect(t, 404, "unknown_log")
 		call(name, "GET", "/v1/logs/Orders/status", "").expect(t, 400, "malformed")
 		call(name, "GET", path+"/status?log_id=0", "").expect(t, 400, "malformed")

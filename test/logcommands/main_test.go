@@ -24,7 +24,8 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 // startCluster starts main-1 to main-3, east-1 and three witnesses. A write needs one synchronous standby.
 func startCluster(t *testing.T) *clustertest.Cluster {
 	t.Parallel()
-	topology := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 2}, {Name: "east", NodeCount: 1, WitnessCount: 1}})
+	sites := []devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 2}, {Name: "east", NodeCount: 1, WitnessCount: 1}}
+	topology := devcluster.NewTopology(sites)
 	topology.Policy.SyncStandbys, topology.Policy.SyncTimeout = 1, 10*time.Minute
 	return clustertest.Start(t, topology)
 }

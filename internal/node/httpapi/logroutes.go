@@ -60,7 +60,8 @@ func selectLog(request *http.Request) (logSelector, error) {
 		selector.id = new(ids.LogID(parameters.getUint(admin.ParameterLogID)))
 	}
 	if selector.id != nil && (*selector.id == ids.DefaultLog) != selector.isDefault() {
-		parameters.recordError("query parameter log_id is %d for the log %q, but ID 0 belongs to `default`, which has no other", *selector.id, selector.name)
+		parameters.recordError("query parameter log_id is %d for the log %q, but ID 0 belongs to `default`, which has no other",
+			*selector.id, selector.name)
 	}
 	return selector, parameters.err
 }

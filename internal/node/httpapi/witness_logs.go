@@ -88,7 +88,9 @@ func (a *witnessAdminAPI) handleCreateLogs(writer http.ResponseWriter, request *
 func (a *witnessAdminAPI) handleDeleteLog(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 	query := newQuery(request, "dry_run", "if_epoch", "reason")
 	change := admin.ChangeRequest{
-		Change: topology.Change{Kind: topology.KindDeleteLog, IfEpoch: ids.Epoch(query.getUint("if_epoch")), Reason: query.getString("reason")},
+		Change: topology.Change{
+			Kind: topology.KindDeleteLog, IfEpoch: ids.Epoch(query.getUint("if_epoch")), Reason: query.getString("reason"),
+		},
 		DryRun: query.getBool("dry_run"),
 	}
 	if query.has("if_epoch") && change.IfEpoch == 0 {

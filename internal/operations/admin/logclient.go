@@ -34,7 +34,8 @@ func (c *Client) ForLog(name string) *Client {
 		return root
 	}
 	return &Client{
-		ReplyTimeout: c.ReplyTimeout, cluster: c.cluster, seeds: c.seeds, http: c.http, revocations: c.revocations, root: root, logName: name,
+		ReplyTimeout: c.ReplyTimeout, cluster: c.cluster, seeds: c.seeds, http: c.http, revocations: c.revocations,
+		root: root, logName: name,
 	}
 }
 

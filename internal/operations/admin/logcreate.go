@@ -87,7 +87,8 @@ func ValidateLogNames(names []string) error {
 }
 
 // ExecuteCreation is the server's side of CreateLogs. A refusal or witness.ErrUnavailable means that it created no log.
-func ExecuteCreation(ctx context.Context, committer Committer, request CreateLogsRequest, origin topology.Change) (*CreateLogsResponse, error) {
+func ExecuteCreation(ctx context.Context, committer Committer, request CreateLogsRequest, origin topology.Change,
+) (*CreateLogsResponse, error) {
 	changes, err := request.listChanges(origin)
 	if err != nil {
 		return nil, err
@@ -113,7 +114,8 @@ func submitCreations(ctx context.Context, committer Committer, changes []topolog
 			continue
 		}
 		created := outcome.Result.Current
-		creation := LogCreation{LogRecord: NewLogRecord(&created.Configuration), AlreadyDone: outcome.Result.AlreadyDone, Warning: placement.FindWeakness(created)}
+		creation := LogCreation{LogRecord: NewLogRecord(&created.Configuration), AlreadyDone: outcome.Result.AlreadyDone}
+		creation.Warning = placement.FindWeakness(created)
 		if isDryRun && !creation.AlreadyDone {
 			creation.ID = 0
 		}
@@ -146,9 +148,11 @@ func (c *Client) CreateLogs(ctx context.Context, request CreateLogsRequest) (*Cr
 	for names := range slices.Chunk(request.Names, MaxNamesPerCreation) {
 		part, result := request, &CreateLogsResponse{}
 		part.Names = names
-		err := c.GetClusterClient().retryPost(ctx, witnessPost{path: PathLogs, body: part, result: result, isDryRun: request.DryRun, historyCommand: "epochlog log list"})
+		post := witnessPost{path: PathLogs, body: part, result: result, isDryRun: request.DryRun, historyCommand: "epochlog log list"}
+		err := c.GetClusterClient().retryPost(ctx, post)
 		if err != nil && !request.DryRun && len(response.Logs) > 0 {
-			return nil, fmt.Errorf("%w: the first %d logs exist, and repeating the command is safe; the next failed: %s", ErrUnknown, len(response.Logs), err.Error())
+			return nil, fmt.Errorf("%w: the first %d logs exist, and repeating the command is safe; the next failed: %s",
+				ErrUnknown, len(response.Logs), err.Error())
 		} else if err != nil {
 			return nil, err
 		}

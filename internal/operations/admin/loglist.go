@@ -67,8 +67,8 @@ type LogMove struct {
 	// Move is the next step, or what that waits for. IsMoveBlocked is true if that may take an operator.
 	Move          string `json:"move,omitempty"`
 	IsMoveBlocked bool   `json:"move_blocked,omitempty"`
-	// NextReplica is the node that the next step adds.
-	NextReplica string `json:"next_replica,omitempty"`
+	// MissingNodes are to get a replica.
+	MissingNodes []string `json:"missing_nodes,omitempty"`
 }
 
 // ReplicaSummary is the short form of a wire.NodeStatus.
@@ -91,8 +91,8 @@ type ReplicaSummary struct {
 // NewLogRecord shortens configuration.
 func NewLogRecord(configuration *topology.Configuration) LogRecord {
 	record := LogRecord{
-		Name: configuration.GetName(), ID: configuration.Log, Epoch: configuration.Epoch, Term: configuration.Term, Kind: configuration.LogKind,
-		Placement: configuration.GetPlacement().String(), HomeSite: configuration.GetPlacement().HomeSite,
+		Name: configuration.GetName(), ID: configuration.Log, Epoch: configuration.Epoch, Term: configuration.Term,
+		Kind: configuration.LogKind, Placement: configuration.GetPlacement().String(), HomeSite: configuration.GetPlacement().HomeSite,
 	}
 	for index := range configuration.Members {
 		member := &configuration.Members[index]
@@ -119,7 +119,8 @@ func NewLogRecord(configuration *topology.Configuration) LogRecord {
 // NewReplicaLogReport returns a data node's report of one log.
 func NewReplicaLogReport(configuration *topology.View, node wire.NodeStatus) LogReport {
 	replica := &ReplicaSummary{
-		Readable: node.Readable, Reason: node.Reason, Complete: node.Backfill.IsComplete, Damaged: node.Report.Damaged || node.HasDamagedHistory,
+		Readable: node.Readable, Reason: node.Reason, Complete: node.Backfill.IsComplete,
+		Damaged:     node.Report.Damaged || node.HasDamagedHistory,
 		SavedOffset: new(node.Report.Saved.Offset), RetainedBytes: getRetainedBytes(&node), LagSeconds: node.Lag.GetSeconds(),
 	}
 	if primary := node.Primary; primary != nil {
@@ -135,9 +136,9 @@ func NewReplicaLogReport(configuration *topology.View, node wire.NodeStatus) Log
 // NewWitnessLogReport returns a witness's report of one log, whose placement needs step.
 func NewWitnessLogReport(configuration *topology.View, status witness.Status, step placement.Step) LogReport {
 	report := LogReport{LogRecord: NewLogRecord(&configuration.Configuration), WaitingFor: status.WaitingFor, Command: status.Command}
-	report.Move, report.IsMoveBlocked = cmp.Or(step.WaitingFor, step.Change.Reason), step.IsBlocked
+	report.LogMove = LogMove{Move: cmp.Or(step.WaitingFor, step.Change.Reason), IsMoveBlocked: step.IsBlocked, MissingNodes: step.MissingNodes}
 	if step.Change.Kind == topology.KindAddStandby {
-		report.NextReplica, report.Move = step.Change.Member.Name, "a new replica on "+step.Change.Member.Name
+		report.Move = "a new replica on " + step.Change.Member.Name
 	} else if !step.IsSettled() && report.Move == "" {
 		report.Move = string(step.Change.Kind)
 	}
@@ -237,11 +238,14 @@ func buildLogList(processes []ProcessLogs, unreachable map[string]string) *LogLi
 			leader = &processes[index]
 		}
 	}
-	list := &LogList{Logs: []LogSummary{}, WitnessMajority: leader != nil, Unreachable: unreachable, unlistedReplicas: map[ids.LogID][]string{}}
+	list := &LogList{Logs: []LogSummary{}, WitnessMajority: leader != nil, Unreachable: unreachable}
+	list.unlistedReplicas = map[ids.LogID][]string{}
 	summaries := map[ids.LogID]*LogSummary{}
 	if leader != nil {
 		for _, report := range leader.Logs {
-			summaries[report.ID] = &LogSummary{LogRecord: report.LogRecord, Reason: report.WaitingFor, Command: report.Command, LogMove: report.LogMove}
+			summaries[report.ID] = &LogSummary{
+				LogRecord: report.LogRecord, Reason: report.WaitingFor, Command: report.Command, LogMove: report.LogMove,
+			}
 		}
 	}
 	for _, process := range processes {

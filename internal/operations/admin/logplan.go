@@ -49,7 +49,8 @@ func (p planner) describeDeletion() {
 		p.addNote("the log has no archive, so no copy remains")
 		return
 	}
-	p.addNote("the archive keeps the log's objects under %s/%s/log-%d; nothing extends or expires them any more, so delete them there when they are due",
+	p.addNote("the archive keeps the log's objects under %s/%s/log-%d; "+
+		"nothing extends or expires them any more, so delete them there when they are due",
 		strings.TrimSuffix(archive.URL, "/"), p.previous.ClusterID, p.previous.Log)
 	if view := p.status.Archive; view != nil && view.EndOffset != nil {
 		p.addRisk("the archive ends at offset %d, and gets no later record", *view.EndOffset)
@@ -63,7 +64,8 @@ func (p planner) describePlacement() {
 		p.addRisk("%s", weakness)
 	}
 	if p.status.primary != nil {
-		p.addNote("each new replica copies about %s, and joins before an old one leaves", units.FormatBytes(p.status.estimateCopyBytes(nil)))
+		p.addNote("each new replica copies about %s, and joins before an old one leaves",
+			units.FormatBytes(p.status.estimateCopyBytes(nil)))
 	}
 	if site := p.next.Placement.HomeSite; site != p.previous.Placement.HomeSite {
 		p.addNote("the primary switches over to site %s", site)
@@ -99,7 +101,8 @@ func checkOtherLogs(committer Committer, change topology.Change, next *topology.
 		return nil
 	}
 	return topology.Refuse("the synchronous set of %s could not be met on the %d sync-eligible nodes that would remain; "+
-		"first add a standby, or run 'epochlog policy set --log %s sync_standbys %d'", describeLogs(names), eligibleCount, names[0], max(eligibleCount-1, 0))
+		"first add a standby, or run 'epochlog policy set --log %s sync_standbys %d'",
+		describeLogs(names), eligibleCount, names[0], max(eligibleCount-1, 0))
 }
 
 // describeOtherLogs adds what a change of the cluster means for the logs other than `default`.
@@ -128,7 +131,7 @@ func (p planner) describeNodeAddition(logs []*topology.View) {
 	var names []string
 	layout := placement.NewPlanner(&p.next.Cluster, hosts, placement.NewLoad())
 	for _, log := range logs {
-		if step := layout.PlanLog(&log.Configuration); step.Change.Kind == topology.KindAddStandby && step.Change.Member.Name == name {
+		if slices.Contains(layout.PlanLog(&log.Configuration).MissingNodes, name) {
 			names = append(names, log.Name)
 		}
 	}

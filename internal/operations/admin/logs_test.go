@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -59,15 +60,26 @@ func TestListOfLogsTrustsOnlyThePrimaryOfTheNewestTermOfEachID(t *testing.T) {
 	created := LogRecord{Name: "orders", ID: 8, Epoch: 1, Term: 1, Primary: "main-1"}
 	deposed := LogRecord{Name: "ward", ID: 9, Epoch: 1, Term: 1, Primary: "main-1"}
 	reappointed := LogRecord{Name: "ward", ID: 9, Epoch: 3, Term: 3, Primary: "main-1"}
+	leader := &witness.Status{State: witness.StateLeader}
 	list := buildLogList([]ProcessLogs{
 		{Name: "main-1", Logs: []LogReport{leading(deleted), leading(deposed)}},
-		{Name: "witness-1", Witness: &witness.Status{State: witness.StateLeader}, Logs: []LogReport{{LogRecord: created}, {LogRecord: reappointed}}},
+		{Name: "witness-1", Witness: leader, Logs: []LogReport{{LogRecord: created}, {LogRecord: reappointed}}},
 	}, nil)
 	require.Equal(t, "count of logs", len(list.Logs), 2)
 	for index, expected := range []LogRecord{created, reappointed} {
 		require.Equal(t, "record", list.Logs[index].LogRecord, expected)
 		require.Equal(t, "whether "+expected.Name+" is writable", list.Logs[index].Writable, false)
 	}
+}
+
+func TestAdditionWaitsForALogBeforeTheWitnessesReachTheNode(t *testing.T) {
+	log := newFakeCluster(t).newLog(7, 1)
+	log.Placement, log.Members = topology.Placement{IsAll: true, HomeSite: "main"}, log.Members[:4]
+	step := placement.NewPlanner(&log.Cluster, placement.Hosts{"main-1": {}}, placement.NewLoad()).PlanLog(&log.Configuration)
+	report := NewWitnessLogReport(log, witness.Status{}, step)
+	leader := ProcessLogs{Witness: &witness.Status{State: witness.StateLeader}, Logs: []LogReport{report}}
+	progress := assessJoins(buildLogList([]ProcessLogs{leader}, nil), "east-2", newDone("east-2 has joined"))
+	expectContains(t, progress.Message, "waiting for the log orders to be copied to east-2")
 }
 
 func TestRemovalIsRefusedIfAnotherLogCouldNeverSave(t *testing.T) {

@@ -96,10 +96,14 @@ func (c *Client) WaitUntilLogsAreWritable(ctx context.Context, created []LogCrea
 }
 
 // waitForLogs is the part of WaitForChange that no single log's status shows. It returns previous if there is none.
-func (c *Client) waitForLogs(ctx context.Context, change topology.Change, committed *topology.View, previous Progress, report func(Progress)) (Progress, error) {
+func (c *Client) waitForLogs(ctx context.Context, change topology.Change, committed *topology.View,
+	previous Progress, report func(Progress),
+) (Progress, error) {
 	switch {
 	case change.Kind == topology.KindAddStandby && c.isDefaultLog():
-		return pollLogs(ctx, c.ListLogs, "*", report, func(list *LogList) Progress { return assessJoins(list, change.Member.Name, previous) })
+		return pollLogs(ctx, c.ListLogs, "*", report, func(list *LogList) Progress {
+			return assessJoins(list, change.Member.Name, previous)
+		})
 	case change.Kind == topology.KindSetPlacement:
 		return pollLogs(ctx, c.ListLogRecords, c.logName, report, func(list *LogList) Progress { return assessPlacement(list, committed) })
 	case change.Kind == topology.KindRebalance && change.Value != topology.CancelRebalance:
@@ -113,7 +117,7 @@ func assessJoins(list *LogList, node string, joined Progress) Progress {
 	replicaCount := 0
 	waiting := filterLogs(list, func(log LogSummary) bool {
 		if log.ID == ids.DefaultLog || !slices.Contains(log.Replicas, node) {
-			return log.NextReplica == node
+			return slices.Contains(log.MissingNodes, node)
 		}
 		replicaCount++
 		replica := log.Reports[node]

@@ -17,6 +17,8 @@ type Step struct {
 	// WaitingFor says why no change is due. IsBlocked is true if that may take an operator.
 	WaitingFor string
 	IsBlocked  bool
+	// MissingNodes are to get a replica, in this step or a later one.
+	MissingNodes []string
 }
 
 // IsSettled reports whether the log has its placement.
@@ -44,7 +46,10 @@ func (p *Planner) PlanLog(configuration *topology.Configuration) Step {
 	}
 	// Only a primary completes a move, and each epoch would restart the round that appoints one.
 	if primary := l.getPrimary(); !l.step.IsSettled() && (configuration.Term == 0 || !p.hosts.isReachable(primary.Name)) {
-		return Step{WaitingFor: "the log has no reachable primary", IsBlocked: true}
+		l.step = Step{WaitingFor: "the log has no reachable primary", IsBlocked: true}
+	}
+	for _, node := range l.missing {
+		l.step.MissingNodes = append(l.step.MissingNodes, node.Name)
 	}
 	return l.step
 }
