@@ -89,7 +89,8 @@ func (p *Peers) IsConfirmed() bool { return p.isConfirmed }
 
 // HandleAnswer takes the epoch of a linearizable read that started at readTime, and reports whether that confirms the replica.
 func (p *Peers) HandleAnswer(readTime time.Time, epoch ids.Epoch) (isFirst bool) {
-	isFirst = !p.isConfirmed && !readTime.Before(p.minReadTime) && epoch >= p.minEpoch // A lower one comes from witnesses that lost their disks.
+	// A lower epoch comes from witnesses that lost their disks.
+	isFirst = !p.isConfirmed && !readTime.Before(p.minReadTime) && epoch >= p.minEpoch
 	p.isConfirmed, p.hasSeenOtherOverride, p.haltedForcedTerm = p.isConfirmed || isFirst, false, 0
 	return isFirst
 }

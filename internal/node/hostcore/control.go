@@ -97,7 +97,8 @@ func (c *Core) answerPoll(from wire.Endpoint, poll *wire.Poll) {
 
 func (c *Core) handleAnnounce(now time.Time, from wire.Endpoint, announce *wire.Announce) {
 	announcement := replication.Announcement{
-		Cluster: announce.Cluster, Configuration: announce.FindLog(ids.DefaultLog), ReadTime: c.getReadTime(announce.Nonce), IsHalted: announce.IsHalted,
+		Cluster: announce.Cluster, Configuration: announce.FindLog(ids.DefaultLog),
+		ReadTime: c.getReadTime(announce.Nonce), IsHalted: announce.IsHalted,
 	}
 	if announcement.Configuration != nil { // First, because it decides what the host does with the rest.
 		if c.startEvent(c.defaultReplica).HandleAnnouncement(now, announcement) {
@@ -115,7 +116,8 @@ func (c *Core) handleAnnounce(now time.Time, from wire.Endpoint, announce *wire.
 	c.handleRemovals(now, from, announce.Removals, isAnswer)
 	for _, log := range announce.UnknownLogs {
 		if s := c.slots[log]; s != nil && log != ids.DefaultLog && isAnswer && s.readReason == authority.ReadMembership {
-			c.logger.Warn("the witnesses do not know a log on this disk; keeping its files, and not serving it", "log_id", log, "log", s.getName())
+			c.logger.Warn("the witnesses do not know a log on this disk; keeping its files, and not serving it",
+				"log_id", log, "log", s.getName())
 			s.isUnknown = true
 			c.setReadReason(now, s, authority.ReadNone)
 		}

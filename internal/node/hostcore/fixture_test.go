@@ -74,7 +74,8 @@ func (f *fixture) start(memory *vfs.Memory) {
 	require.NoError(f.t, err)
 	f.Core = NewCore(Options{
 		Replica: replication.Options{
-			Self: wire.Endpoint{Name: "n1", Address: "n1:1"}, Boot: f.boot, Disk: identities.GetDiskID(), Logger: slog.New(slog.DiscardHandler),
+			Self: wire.Endpoint{Name: "n1", Address: "n1:1"}, Boot: f.boot, Disk: identities.GetDiskID(),
+			Logger: slog.New(slog.DiscardHandler),
 		},
 		Seeds: []wire.Endpoint{testWitness.Endpoint}, Activate: func(*Replica) {},
 	}, logs, f.now)

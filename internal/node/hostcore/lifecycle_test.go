@@ -70,7 +70,7 @@ func TestReplicaThatHasLostItsFilesReportsAnotherDisk(t *testing.T) {
 		f.confirmHost()
 		f.pushRecords(record)
 		reply := f.probe(ids.DefaultLog, testLog)
-		require.Equal(t, "whether the log has its old disk ID", reply.FindReport(testLog).Report.Process.Disk == record.Primary().Disk, false)
+		require.Equal(t, "whether it has its old disk ID", reply.FindReport(testLog).Report.Process.Disk == record.Primary().Disk, false)
 		require.Equal(t, "the disk ID of `default`", reply.FindReport(ids.DefaultLog).Report.Process.Disk, record.Primary().Disk)
 	}
 	f.runAtEachCall(func() {
@@ -236,7 +236,8 @@ func TestLogThatReturnsAtAnyStageOfItsDeletionOpensAsAnotherProcess(t *testing.T
 			require.Equal(t, "whether it is a member before a read", f.getReplica(testLog).Node.IsMember(), false)
 			f.confirmRecords(later)
 			report := f.probe(testLog).FindReport(testLog).Report
-			require.Equal(t, "process", report.Process, topology.Process{Member: 9, Boot: f.boot, Incarnation: 1, Disk: next.Primary().Disk})
+			expected := topology.Process{Member: 9, Boot: f.boot, Incarnation: 1, Disk: next.Primary().Disk}
+			require.Equal(t, "process", report.Process, expected)
 			require.Equal(t, "whether it has its log", report.End.Position > 0, stage == "stopping")
 		})
 	}
@@ -255,7 +256,8 @@ func TestExcludedNodeServesNoLogAndKeepsItsFiles(t *testing.T) {
 			f := newFixture(t)
 			record := f.createLog()
 			exclude(f)
-			f.answerRead(wire.Announce{Logs: []*topology.Configuration{record, f.newRecord(1)}, Removals: []wire.Removal{testRemoval, {Log: 2}}})
+			records := []*topology.Configuration{record, f.newRecord(1)}
+			f.answerRead(wire.Announce{Logs: records, Removals: []wire.Removal{testRemoval, {Log: 2}}})
 			require.Equal(t, "the refusal of `default`", f.getRefusalCode(ids.DefaultLog), wire.CodeRemoved)
 			require.Equal(t, "the refusal of the other log", f.getRefusalCode(testLog), wire.CodeRemoved)
 			require.Equal(t, "whether it leads", f.getReplica(testLog).Node.GetLocation().IsPrimary, false)
