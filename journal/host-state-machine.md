@@ -43,6 +43,20 @@ Four nodes and three witnesses on four shared cores, with the link emulator. Eac
 
 Of that processor time, 7% is the replicas' ticks. The rest is heartbeats, each with a system call of its own, and the busy-polling that they keep going. Quiescence has to remove both.
 
+The store alone, on ext4, in batches of 125 empty logs:
+
+| Logs | Create | Open at a start | Delete | One step of maintenance |
+|---|---|---|---|---|
+| 1,000 | 0.55 s | 0.24 s | 0.42 s | 1.8 ms |
+| 3,000 | 1.8 s | 0.93 s | 2.3 s | 5.3 ms |
+
+With `default` alone under load, the core and the sending of its messages take 0.9% of the primary's profile. Three alternating runs, on a disk that other clusters
+shared, gave a median latency of 0.44, 0.46 and 0.61 ms before and 0.47, 0.49 and 0.45 ms after for one writer. 32 writers saved 25,500, 22,700 and 16,400 records a second before,
+and 22,600, 10,000 and 21,200 after. That is too noisy to show a difference of a few percent.
+
+Sixteen mutations of the rules were tried. The tests missed three at first: an acknowledgement and a deletion by an unconfirmed host, and a ring that did not keep
+the pages of a log that failed to open. Each has a test now.
+
 ## What remains
 
 - The ticker, the scrub and the store's maintenance scan all replicas.
