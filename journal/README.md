@@ -176,6 +176,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A stored append matched ErrRefused](bugs/bug-context-cause-matches-as-outcome.md)
 - [A corrected setting counted before the server's processes had applied it](bugs/bug-correction-counts-before-it-applies.md)
 - [A crash during a receiver's first check made the fence refuse](bugs/bug-crash-during-first-check.md)
+- [A committed creation was reported as refused](bugs/bug-created-log-reported-as-refused.md)
 - [One partly cut witness blocked failover](bugs/bug-cut-leader-blocks-failover.md)
 - [A log that was cut at its damage won over an intact one, or without one](bugs/bug-cut-log-is-trusted-too-much.md)
 - [Recovery cut off damaged log although a later flush proved it durable](bugs/bug-damage-before-later-flush.md)
@@ -251,6 +252,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A node with `sync_eligible = false` was the primary](bugs/bug-ineligible-primary.md)
 - [Two inputs were accepted and ignored](bugs/bug-inputs-that-were-ignored.md)
 - [`inspect` skipped detached log](bugs/bug-inspect-skips-detached-log.md)
+- [An interrupted creation or deletion left files for good](bugs/bug-interrupted-creation-leaves-files.md)
 - [The journal's replay ended before an acknowledged record](bugs/bug-journal-generation-reused.md)
 - [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
 - [The copy of a large batch timed out although its source was sending](bugs/bug-large-batch-times-out.md)
@@ -258,6 +260,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A late acknowledgement failed every test of a fast link](bugs/bug-late-acknowledgement-fails-link-test.md)
 - [`recovery_target_timeline=latest` on the command line disabled the check of a recovery's end](bugs/bug-latest-timeline-skips-end-check.md)
 - [Live producers left the deduplication window early](bugs/bug-live-producers-expire-early.md)
+- [A new log could never use the archive](bugs/bug-logs-share-archive-identity.md)
 - [A primary without synchronous standbys underuses a full interface (open)](bugs/bug-lone-primary-underuses-its-interface.md)
 - [The recorded loss of a wiped holder ended too early](bugs/bug-loss-after-an-old-account.md)
 - [A lost object before the archive's start offset was neither held nor recorded](bugs/bug-loss-before-archive-start.md)

@@ -53,7 +53,8 @@ type CoreOptions struct {
 	// RunInBackground must call work on another goroutine, and then finish like a method of the Core. It must not block.
 	// If it is nil, the Core does such work itself.
 	RunInBackground func(work func(), finish func(now time.Time) error)
-	// OnTransition, if set, is told of each transition that Raft delivers in an entry, with the records after it. It must not call the Core.
+	// OnTransition, if set, is told of each transition that an entry applies, also again at a start, with the records after it.
+	// It must not call the Core.
 	OnTransition func(*topology.View, topology.HistoryEntry)
 }
 
@@ -120,7 +121,7 @@ func NewCore(options CoreOptions, now time.Time) (*Core, error) {
 	if c.storage, err = openStorage(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
-	if c.replica, err = c.storage.loadReplica(c.logger); err != nil {
+	if c.replica, err = c.storage.loadReplica(c.logger, options.OnTransition); err != nil {
 		return nil, errors.Join(err, c.storage.close())
 	}
 	if stored := c.GetConfiguration(); stored != nil && stored.ClusterID != options.Cluster {

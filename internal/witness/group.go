@@ -51,7 +51,7 @@ type peer struct {
 
 // joinGroup durably replaces this witness's state with source, and starts Raft.
 func (c *Core) joinGroup(source *image) error {
-	restored, err := restoreReplica(source)
+	restored, err := restoreReplica(source, c.options.OnTransition)
 	if err != nil {
 		return err
 	}
@@ -246,6 +246,7 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 		c.group.pendingVoters = nil
 		c.group.addPeers(&current.Cluster)
 	}
+	transitionObserver(c.options.OnTransition).reportBatch(c.getCluster(), applied.Batch)
 	if applied.Batch != nil {
 		c.reportTransitions(applied.Batch.Transitions)
 		c.markSubmissionsCommitted(applied.Batch.Transitions)
@@ -292,11 +293,6 @@ func diffWitnesses(previous, current *topology.Cluster) []*raftpb.ConfChangeSing
 // reportTransitions logs only the first few of a large batch. The histories have the rest.
 func (c *Core) reportTransitions(transitions []transition) {
 	const maxLineCount = 8
-	if observe := c.options.OnTransition; observe != nil {
-		for _, next := range transitions {
-			observe(topology.NewView(c.getCluster(), next.Configuration), next.Entry)
-		}
-	}
 	for _, next := range transitions[:min(len(transitions), maxLineCount)] {
 		current := next.Configuration
 		c.logger.Info("committed a configuration", "log", current.GetName(), "epoch", current.Epoch, "term", current.Term, "change", next.Entry.Summary)

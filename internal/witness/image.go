@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // image is a witness's whole Raft state: Term, Vote, Commit, Snapshot and the
@@ -21,8 +23,19 @@ type replica struct {
 	log *raft.MemoryStorage
 }
 
+// transitionObserver is CoreOptions.OnTransition. It may be nil.
+type transitionObserver func(*topology.View, topology.HistoryEntry)
+
+func (observe transitionObserver) reportBatch(cluster *topology.Cluster, applied *batch) {
+	if observe != nil && applied != nil {
+		for _, next := range applied.Transitions {
+			observe(topology.NewView(cluster, next.Configuration), next.Entry)
+		}
+	}
+}
+
 // restoreReplica checks an image and applies its committed entries.
-func restoreReplica(source *image) (*replica, error) {
+func restoreReplica(source *image, observe transitionObserver) (*replica, error) {
 	restored, err := decodeState(source.GetSnapshot())
 	if err != nil {
 		return nil, err
@@ -36,9 +49,13 @@ func restoreReplica(source *image) (*replica, error) {
 		nextIndex++
 		if entry.GetIndex() > source.GetCommit() {
 			uncommitted = append(uncommitted, entry)
-		} else if _, err := restored.applyEntry(entry); err != nil {
+			continue
+		}
+		applied, err := restored.applyEntry(entry)
+		if err != nil {
 			return nil, err
 		}
+		observe.reportBatch(restored.Cluster, applied.Batch)
 	}
 	log := raft.NewMemoryStorage()
 	hardState := &raftpb.HardState{Term: new(source.GetTerm()), Vote: new(source.GetVote()), Commit: new(restored.index)}

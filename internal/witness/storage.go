@@ -81,7 +81,7 @@ func openStorage(fileSystem vfs.FS, directory string) (*storage, error) {
 }
 
 // loadReplica returns nil if the directory holds no usable state.
-func (s *storage) loadReplica(logger *slog.Logger) (*replica, error) {
+func (s *storage) loadReplica(logger *slog.Logger, observe transitionObserver) (*replica, error) {
 	data, err := vfs.SalvageFile(s.fileSystem, s.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -98,7 +98,7 @@ func (s *storage) loadReplica(logger *slog.Logger) (*replica, error) {
 	if ignoredBytes > 0 {
 		logger.Warn("ignoring the torn or damaged end of the witness file", "path", s.path, "bytes", ignoredBytes)
 	}
-	loaded, err := restoreReplica(stored)
+	loaded, err := restoreReplica(stored, observe)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", s.path, err)
 	}

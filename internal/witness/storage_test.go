@@ -219,7 +219,7 @@ func FuzzFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		restored, err := restoreReplica(core.replica.exportImage())
+		restored, err := restoreReplica(core.replica.exportImage(), nil)
 		if require.NoError(t, err); string(encodeJSON(restored.state)) != string(encodeJSON(core.replica.state)) {
 			t.Error("the state changed in a round trip through an image")
 		}

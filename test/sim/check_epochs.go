@@ -48,7 +48,11 @@ func encodeConfiguration(configuration *topology.View) []byte {
 	if configuration.Log == ids.DefaultLog {
 		records = append(records, &configuration.Cluster)
 	}
-	encoded, err := json.Marshal(records)
+	return encodeJSON(records)
+}
+
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
 	if err != nil {
 		panic(err)
 	}
@@ -80,7 +84,8 @@ func (s *logSimulation) checkConfiguration(holder *process, actual *topology.Vie
 	if expected, encoded := s.listEpochsFrom(actual.Epoch)[0].encoded, encodeConfiguration(actual); !bytes.Equal(encoded, expected) {
 		s.fail(checkEpochs, "%s holds a second configuration for epoch %d:\n%s\nexpected\n%s", holder.boot, actual.Epoch, encoded, expected)
 	}
-	if s.id != ids.DefaultLog && !actual.Equal(&s.defaultLog.getConfiguration(ids.Epoch(actual.ClusterEpoch)).Cluster) {
+	expected := &s.defaultLog.getConfiguration(ids.Epoch(actual.ClusterEpoch)).Cluster
+	if s.id != ids.DefaultLog && !actual.Equal(expected) && !bytes.Equal(encodeJSON(&actual.Cluster), encodeJSON(expected)) {
 		s.fail(checkEpochs, "%s holds a second record for cluster epoch %d: %+v", holder.boot, actual.ClusterEpoch, actual.Cluster)
 	}
 	s.checkedConfigurations[actual] = true

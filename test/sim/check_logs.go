@@ -62,13 +62,16 @@ func (s *simulation) recordCreation(applied *topology.View, entry topology.Histo
 	created.checkOperation(change)
 	created.trace(nil, "epoch 1: %s; commit set %v", entry.Summary, first.CommitSet)
 	s.count("epoch: " + string(change.Kind))
+	lostCount := 0
 	for _, entry := range first.CommitSet {
 		// A fault may have replaced the disk since the witness heard of it.
 		if h := created.getMemberHost(entry.Member); entry.Disk != ids.AnyDisk && h.disk.id != entry.Disk {
 			s.count("log was created on a lost disk")
 			created.getReplica(h).recordDataLoss()
+			lostCount++
 		}
 	}
+	created.wasCreatedOnLostDisks = lostCount == len(first.CommitSet)
 	s.schedule(0, created.startLoad)
 	s.onMilestone()
 	return created

@@ -29,6 +29,8 @@ type logSimulation struct {
 	proposals         [][]topology.Process
 	hasLostDisk       bool
 	mayHaveSingleCopy bool
+	// wasCreatedOnLostDisks is true if faults had replaced the disks of its whole first commit set before that was committed.
+	wasCreatedOnLostDisks bool
 }
 
 // opening identifies one replica in memory.

@@ -103,6 +103,41 @@ func TestDamagedLogStopsNoOther(t *testing.T) {
 	})
 }
 
+// The witnesses lose a log's creation, or its move to the nodes of a remote site, which are fewer than half of all.
+func TestWitnessesWithOldDisksAdoptALogFromItsFewNodes(t *testing.T) {
+	for name, losesCreation := range map[string]bool{"creation": true, "move": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(c *scenario) {
+				if losesCreation {
+					applyToEach(c.witnesses, (*host).saveImage)
+				}
+				lab := c.startNamedLog("lab", "site0=2", oneSyncStandby)
+				if !losesCreation {
+					applyToEach(c.witnesses, (*host).saveImage)
+				}
+				lab.moveReplicas("site1=2")
+				c.runFor(time.Second)
+				members, epoch := lab.listMemberHosts(lab.getNewest()), lab.getNewest().Epoch
+				heal := c.partitionHosts(members, c.witnesses)
+				applyToEach(c.witnesses, func(h *host) { h.restoreImage(0) })
+				applyToEach(c.witnesses, (*host).startProcess)
+				c.runFor(10 * time.Second)
+				c.require(lab.getNewest().Epoch == epoch, "the log has changed without its members")
+				heal()
+				leader := c.waitForWitnessLeader(c.witnesses...)
+				c.waitFor("the witnesses halt", func() bool { return c.getWitnessStatus(leader).Halted })
+				c.commitChange(topology.Change{Kind: topology.KindTrustDisks})
+				c.waitFor("the log is adopted", func() bool { return lab.getWitnessStatus(leader).Epoch >= epoch })
+				for _, h := range members {
+					c.require(lab.hasSegmentFiles(h), "%s has deleted its replica", h)
+				}
+				lab.getPrimaryHost().killProcess()
+				lab.waitForNewTerm()
+			})
+		})
+	}
+}
+
 func TestReplicaThatWasMovedAwayServesNothingAndIsDeleted(t *testing.T) {
 	for name, returnsWithImage := range map[string]bool{"after a partition": false, "with an old disk": true} {
 		t.Run(name, func(t *testing.T) {

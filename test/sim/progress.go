@@ -145,9 +145,9 @@ func (s *logSimulation) superviseWitnesses() {
 	}
 }
 
-// repeatOverride is for an appointee that died before it had flushed its log.
+// repeatOverride is for an appointee that died before it had flushed its log, and for a new log without any of its first disks.
 func (s *logSimulation) repeatOverride(target *host) {
-	if len(s.timelines) == 1 || s.getNewestTimeline().getTip() != nil {
+	if len(s.timelines) == 1 && !s.wasCreatedOnLostDisks || s.getNewestTimeline().getTip() != nil {
 		return
 	}
 	switch status := s.getWitnessStatus(target); {
@@ -186,7 +186,7 @@ func (s *logSimulation) replaceMembers(target *host) {
 	candidateCount, isReplacing := 0, len(newest.CommitSet) <= newest.Policy.SyncStandbys
 	for _, member := range newest.Members {
 		isDestroyed := s.hostsByAddress[member.Address].isDestroyed // An earlier iteration may have led to its removal.
-		if isReplacing = isReplacing || isDestroyed || member.Retiring; !isDestroyed && !member.Retiring && member.SyncEligible {
+		if isReplacing = isReplacing || isDestroyed || member.Retiring || s.getCluster().FindNode(member.Name).IsLeaving; !isDestroyed && !member.Retiring && member.SyncEligible {
 			candidateCount++
 		}
 		if isDestroyed && s.id == ids.DefaultLog {
@@ -350,7 +350,7 @@ func (s *logSimulation) traceStatus() {
 			status := n.getStatus()
 			s.trace(h, "status: %+v, primary %+v", status, status.Primary)
 		} else if w := h.getWitness(); w != nil {
-			s.trace(h, "status: %+v", w.core.GetStatus())
+			s.trace(h, "status: %+v", w.core.GetLogStatus(s.id))
 		}
 	}
 }

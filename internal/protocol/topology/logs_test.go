@@ -243,3 +243,10 @@ func TestPrimaryGuardsARemovalThatHadNoEvidence(t *testing.T) {
 	current = applyChanges(t, current, Change{Kind: KindFinishRemoval, Name: "east-1", AllowHistoryLoss: true, Copies: listCopies()})
 	require.Equal(t, "the recorded loss", current.GetLostRanges(), ids.NewRangeSet(ids.Range{End: newPoint(100)}))
 }
+
+func TestEmptyPlacementEncodesAsNone(t *testing.T) {
+	t.Parallel()
+	encoded, err := json.Marshal(Change{Placement: Placement{Replicas: map[string]int{}}})
+	require.NoError(t, err)
+	require.Equal(t, "whether the change has a placement", strings.Contains(string(encoded), "placement"), false)
+}

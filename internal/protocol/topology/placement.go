@@ -62,6 +62,9 @@ func (p Placement) String() string {
 	return cmp.Or(strings.Join(entries, ","), "auto")
 }
 
+// IsZero makes an empty Replicas encode as a nil one does, so that a request equals its committed form.
+func (p Placement) IsZero() bool { return p.Equal(Placement{}) }
+
 // Equal reports whether two placements are the same request.
 func (p Placement) Equal(other Placement) bool {
 	return p.IsAll == other.IsAll && p.HomeSite == other.HomeSite && maps.Equal(p.Replicas, other.Replicas)

@@ -33,7 +33,7 @@ func (a *Access) Open(configuration *topology.Configuration, fingerprint string)
 	}
 	agreed := &configuration.Archive
 	identity := Identity{
-		ID: agreed.ID, Cluster: configuration.Cluster, Epoch: configuration.Epoch,
+		ID: agreed.ID, Cluster: configuration.Cluster, Log: configuration.Log, Epoch: configuration.Epoch,
 		Ancestors: agreed.Ancestors, FormerAncestors: agreed.FormerAncestors,
 	}
 	if agreed.ID != "" {

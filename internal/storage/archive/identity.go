@@ -23,6 +23,8 @@ type Identity struct {
 	// ID is random, so that two directories at one path are told apart.
 	ID      topology.ArchiveID `json:"id"`
 	Cluster ids.ClusterID      `json:"cluster"`
+	// Log is the one whose configuration has ID. Each log agrees on its archive by itself, so each has its own identity.
+	Log ids.LogID `json:"log,omitempty"`
 	// Epoch is that of the writer's configuration, or 0 if a build before version 4 wrote it.
 	Epoch ids.Epoch `json:"epoch,omitempty"`
 	// Ancestors holds the clusters whose log this one continues, oldest first.
@@ -35,22 +37,26 @@ type proposal struct {
 	ID topology.ArchiveID `json:"id"`
 }
 
-func getIdentityKey(cluster ids.ClusterID) string {
-	return path.Join(identityDirectory, string(cluster)+".json")
+// formatName returns the last element of the keys of the identity and its proposal.
+func (i *Identity) formatName() string {
+	if i.Log == ids.DefaultLog {
+		return string(i.Cluster) + ".json"
+	}
+	return fmt.Sprintf("%s.log-%d.json", i.Cluster, i.Log)
 }
 
-func getProposalKey(cluster ids.ClusterID) string {
-	return path.Join(proposalDirectory, string(cluster)+".json")
-}
+func (i *Identity) getIdentityKey() string { return path.Join(identityDirectory, i.formatName()) }
 
-// Open reads the identity of a cluster's archive. It returns ErrNotFound if there is none.
-func Open(ctx context.Context, store Store, cluster ids.ClusterID) (*Archive, error) {
-	a := &Archive{store: store}
-	if err := readDocument(ctx, store, getIdentityKey(cluster), &a.Identity); err != nil {
+func (i *Identity) getProposalKey() string { return path.Join(proposalDirectory, i.formatName()) }
+
+// Open reads the identity of the archive of one log of a cluster. It returns ErrNotFound if there is none.
+func Open(ctx context.Context, store Store, cluster ids.ClusterID, log ids.LogID) (*Archive, error) {
+	a, key := &Archive{store: store}, (&Identity{Cluster: cluster, Log: log}).getIdentityKey()
+	if err := readDocument(ctx, store, key, &a.Identity); err != nil {
 		return nil, err
 	}
-	if a.Cluster != cluster {
-		return nil, fmt.Errorf("%w: %s names cluster %s", ErrDamaged, getIdentityKey(cluster), a.Cluster)
+	if a.Cluster != cluster || a.Log != log {
+		return nil, fmt.Errorf("%w: %s names cluster %s and log %d", ErrDamaged, key, a.Cluster, a.Log)
 	}
 	return a, nil
 }
@@ -64,7 +70,7 @@ func propose(ctx context.Context, store Store, identity Identity) (*Archive, err
 		}
 	}
 	a := &Archive{Identity: identity, store: store, isOwn: true, isProposed: true}
-	existing, err := Open(ctx, store, identity.Cluster)
+	existing, err := Open(ctx, store, identity.Cluster, identity.Log)
 	if err == nil {
 		a.ID = existing.ID
 	} else if !errors.Is(err, ErrNotFound) {
@@ -88,17 +94,17 @@ func propose(ctx context.Context, store Store, identity Identity) (*Archive, err
 }
 
 func (a *Archive) writeProposal(ctx context.Context) error {
-	return writeVersionedDocument(ctx, a.store, getProposalKey(a.Cluster), proposalFormatVersion, proposal{a.ID})
+	return writeVersionedDocument(ctx, a.store, a.getProposalKey(), proposalFormatVersion, proposal{a.ID})
 }
 
 func (a *Archive) readProposal(ctx context.Context) (topology.ArchiveID, error) {
 	var stored proposal
-	err := readDocument(ctx, a.store, getProposalKey(a.Cluster), &stored)
+	err := readDocument(ctx, a.store, a.getProposalKey(), &stored)
 	return stored.ID, err
 }
 
 func (a *Archive) writeIdentity(ctx context.Context) error {
-	return writeDocument(ctx, a.store, getIdentityKey(a.Cluster), a.Identity)
+	return writeDocument(ctx, a.store, a.getIdentityKey(), a.Identity)
 }
 
 // Create proposes identity and confirms the result at once. It is for a caller without a cluster.
@@ -145,14 +151,14 @@ func (a *Archive) CheckWritePermission(ctx context.Context, timeout time.Duratio
 }
 
 // CheckIdentity fails unless the store holds this archive, whose ID the configuration must have. It writes a missing
-// identity if the store is the one that had it, or has its proposal or other objects of the cluster.
+// identity if the store is the one that had it, or has its proposal or other objects of the log.
 func (a *Archive) CheckIdentity(ctx context.Context) error {
 	isKnownStore := a.fingerprint != "" && a.fingerprint == a.readFingerprint()
-	current, cause := Open(ctx, a.store, a.Cluster)
+	current, cause := Open(ctx, a.store, a.Cluster, a.Log)
 	if cause == nil && current.ID != a.ID {
 		// A node that still knows an earlier archive at this URL has written its identity after a deletion.
 		isOutdated := isKnownStore && current.Epoch != 0 && current.Epoch < a.Epoch
-		if isOutdated && a.store.Delete(ctx, getIdentityKey(a.Cluster)) == nil {
+		if isOutdated && a.store.Delete(ctx, a.getIdentityKey()) == nil {
 			return a.writeIdentity(ctx)
 		}
 		return fmt.Errorf("%w: its identity is %s, expected %s", ErrWrongStore, current.ID, a.ID)
@@ -173,7 +179,7 @@ func (a *Archive) CheckIdentity(ctx context.Context) error {
 }
 
 func (a *Archive) hasOwnObjects(ctx context.Context) (bool, error) {
-	if entries, err := a.store.List(ctx, string(a.Cluster), "", 1); err != nil || len(entries) > 0 {
+	if entries, err := a.store.List(ctx, getLogDirectory(a.Cluster, a.Log), "", 1); err != nil || len(entries) > 0 {
 		return err == nil, err
 	}
 	id, err := a.readProposal(ctx)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"maps"
 	"strings"
 	"testing"
@@ -29,12 +30,12 @@ func TestStaleNodeCreatesNoSecondIdentity(t *testing.T) {
 			maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool { return strings.Contains(key, deletedKeyPart) })
 			_, err := openAsNode(t, store, 1, "", "")
 			require.NoError(t, err)
-			_, err = Open(t.Context(), store, "cluster")
+			_, err = Open(t.Context(), store, "cluster", ids.DefaultLog)
 			require.ErrorIs(t, err, ErrNotFound)
 
 			_, err = openAsNode(t, store, 2, f.archive.ID, f.archive.GetFingerprint())
 			require.NoError(t, err)
-			stored, err := Open(t.Context(), store, "cluster")
+			stored, err := Open(t.Context(), store, "cluster", ids.DefaultLog)
 			require.NoError(t, err)
 			require.Equal(t, "stored ID", stored.ID, f.archive.ID)
 		})
@@ -53,7 +54,7 @@ func TestOnlyTheStoreWithTheAgreedProposalGetsTheIdentity(t *testing.T) {
 	require.ErrorIs(t, err, ErrWrongStore)
 	_, err = openAsNode(t, chosen, 2, proposed.ID, "")
 	require.NoError(t, err)
-	_, err = Open(t.Context(), chosen, "cluster")
+	_, err = Open(t.Context(), chosen, "cluster", ids.DefaultLog)
 	require.NoError(t, err)
 }
 
@@ -71,4 +72,19 @@ func TestIdentityOfAnEarlierArchiveYieldsToTheCurrentOne(t *testing.T) {
 	require.ErrorIs(t, err, ErrWrongStore) // Without a fingerprint, this may be another machine's directory.
 	require.NoError(t, current.CheckIdentity(t.Context()))
 	require.ErrorIs(t, earlier.CheckIdentity(t.Context()), ErrWrongStore)
+}
+
+var clusterIdentity = Identity{Cluster: "cluster"}
+
+// Each log commits the ID that it proposed, and a store may have lost the documents of the others by then.
+func TestLogsOfOneClusterHaveTheirOwnIdentities(t *testing.T) {
+	t.Parallel()
+	store := new(MemoryStore)
+	first, err := Create(t.Context(), store, Identity{ID: "first", Cluster: "cluster"})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(store.Delete(t.Context(), first.getIdentityKey()), store.Delete(t.Context(), first.getProposalKey())))
+	second, err := Create(t.Context(), store, Identity{ID: "second", Cluster: "cluster", Log: 7})
+	require.NoError(t, err)
+	require.NoError(t, first.writeIdentity(t.Context()))
+	require.NoError(t, errors.Join(first.CheckIdentity(t.Context()), second.CheckIdentity(t.Context())))
 }

@@ -218,7 +218,7 @@ func TestSegmentsNeedNoOtherObject(t *testing.T) {
 				f.appendBatch(record.KindTermStart, 0, make([]byte, record.HeaderSize))
 				f.appendSegments(1, 2, 10)
 				f.upload(uploader)
-				delete(store.objects, getProposalKey("cluster")) // It is of no use once the identity exists.
+				delete(store.objects, clusterIdentity.getProposalKey()) // It is of no use once the identity exists.
 				keys := slices.Sorted(maps.Keys(store.objects))
 				for _, key := range keys {
 					if strings.Contains(key, pattern) && (name != "damaged" || len(store.objects[key].content) > 70) {
@@ -365,7 +365,7 @@ func TestRestoredClusterOutlivesItsAncestorsPrefix(t *testing.T) {
 	maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool {
 		_, isOld := before[key]
 		require.Equal(t, "whether the ancestor's prefix got "+key, !isOld && strings.HasPrefix(key, "cluster/"), false)
-		return strings.HasPrefix(key, "cluster/") || key == getIdentityKey("cluster")
+		return strings.HasPrefix(key, "cluster/") || key == clusterIdentity.getIdentityKey()
 	})
 	snapshot, err := ReadSnapshot(t.Context(), store, "")
 	require.NoError(t, err)
@@ -390,7 +390,7 @@ func TestDrillDoesNotHideItsOrigin(t *testing.T) {
 	require.ErrorContains(t, err, "a-drill ends at offset 14, as of 1970-01-01T00:00:14Z; it was restored from cluster at offset 12")
 	parent.appendSegments(3, 2, 10)
 	parent.upload(uploader)
-	delete(store.objects, getIdentityKey("cluster"))
+	delete(store.objects, clusterIdentity.getIdentityKey())
 	requireChoice()
 	snapshot, err := ReadSnapshot(t.Context(), store, "a-drill")
 	require.NoError(t, err)

@@ -174,7 +174,7 @@ func (a *Archive) diagnoseRead(ctx context.Context, key string, offset int64, bu
 		case !isReadRefusal(err):
 			return byteCount, err
 		}
-		if _, identityError := Open(ctx, store, a.Cluster); identityError != nil && !isUnreadable(identityError) {
+		if _, identityError := Open(ctx, store, a.Cluster, a.Log); identityError != nil && !isUnreadable(identityError) {
 			return byteCount, err
 		}
 	}

@@ -61,9 +61,9 @@ var errNoSegment = errors.New("has archived no segment")
 // ReadLogSnapshot finds the ends of one log of cluster, and needs only its segments.
 // With errNoSegment, the result has the cluster's identity, if there is one.
 func ReadLogSnapshot(ctx context.Context, store Store, cluster ids.ClusterID, log ids.LogID) (*Snapshot, error) {
-	a, err := Open(ctx, store, cluster)
+	a, err := Open(ctx, store, cluster, log)
 	if isUnreadable(err) {
-		a = &Archive{Identity: Identity{Cluster: cluster}, store: store}
+		a = &Archive{Identity: Identity{Cluster: cluster, Log: log}, store: store}
 	} else if err != nil {
 		return nil, err
 	}

@@ -142,7 +142,7 @@ var storeChecks = map[string]func(*testing.T, Store){
 		f.appendSegments(3, 2, 10)
 		f.upload(uploader)
 		segments := f.listSegments()
-		require.NoError(t, errors.Join(store.Delete(t.Context(), segments[0].Key), store.Delete(t.Context(), segments[2].Key), store.Delete(t.Context(), getIdentityKey("cluster"))))
+		require.NoError(t, errors.Join(store.Delete(t.Context(), segments[0].Key), store.Delete(t.Context(), segments[2].Key), store.Delete(t.Context(), clusterIdentity.getIdentityKey())))
 		require.NoError(t, createObject(t.Context(), store, segments[0].Key, []byte("other content")))
 		require.ErrorIs(t, readAll(t, f.getArchivedLog(), 0, 6), ErrDamaged)
 		progress := uploader.GetProgress()

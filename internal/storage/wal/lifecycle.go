@@ -267,6 +267,24 @@ func (s *Store) finishDeletion(id ids.LogID) error {
 	return ignoreError(s.fs.Remove(directory), syscall.ENOTEMPTY)
 }
 
+// removeLeftovers keeps those for which the disk refuses. No tombstone brings the host back to them, since it knows no such log.
+func (s *Store) removeLeftovers() {
+	s.leftovers = slices.DeleteFunc(s.leftovers, func(id ids.LogID) bool {
+		if s.logsByID[id] != nil || s.closedLogs[id] != nil {
+			return true
+		}
+		directory := s.getLogDirectory(id)
+		err := s.finishDeletion(id)
+		if err == nil {
+			err = ignoreError(s.fs.Remove(filepath.Join(directory, manifestName+".tmp")), fs.ErrNotExist)
+		}
+		if err == nil {
+			err = ignoreError(ignoreError(s.fs.Remove(directory), fs.ErrNotExist), syscall.ENOTEMPTY)
+		}
+		return err == nil
+	})
+}
+
 // recoverOtherLogs returns an error only if the store should be recovered again. It keeps the pages of a log that fails.
 func (s *Store) recoverOtherLogs() error {
 	names, err := s.fs.List(s.directory)
@@ -288,6 +306,8 @@ func (s *Store) recoverOtherLogs() error {
 		switch logError := logErrors[index]; {
 		case errors.Is(logError, errReadAgain) || vfs.IsNoSpace(logError) && s.ballast.getAllocatedBytes() > 0:
 			err = logError
+		case errors.Is(logError, errLeftover):
+			s.leftovers = append(s.leftovers, l.id)
 		case logError != nil:
 			s.addUnrecoveredLog(l)
 		case isFound[index]:
@@ -318,16 +338,22 @@ func parseLogName(name, format string) (id ids.LogID, isMatch bool) {
 	return id, err == nil && id != ids.DefaultLog && name == fmt.Sprintf(format, id)
 }
 
-// recoverSubdirectory needs no free space: it skips a log whose creation was interrupted, and may leave a deletion marker.
+// errLeftover is for a directory that holds no log, and that Maintain must remove.
+var errLeftover = errors.New("the creation or deletion of the log was interrupted")
+
+// recoverSubdirectory needs no free space.
 func (l *Log) recoverSubdirectory(logCount int) (isFound bool, err error) {
 	names, err := l.fs.List(l.directory)
 	switch {
 	case err != nil:
 		return false, err
 	case slices.Contains(names, deletionMarkerName):
-		return false, ignoreError(markNoSpace(l.store.finishDeletion(l.id)), ErrNoSpace)
+		if err = l.store.finishDeletion(l.id); vfs.IsNoSpace(err) {
+			return false, errLeftover
+		}
+		return false, err
 	case !hasLogFiles(names):
-		return false, nil
+		return false, errLeftover
 	}
 	err = l.recoverSuspended()
 	l.resizeCache(l.store.cacheBytes / ids.Position(logCount))

@@ -179,3 +179,27 @@ func TestEarlierBuildRefusesTheDirectoryBeforeASecondLogExists(t *testing.T) {
 		}
 	})
 }
+
+func TestInterruptedCreationLeavesNoFiles(t *testing.T) {
+	t.Parallel()
+	memory, options := vfs.NewMemory(1), Options{Directory: "/data"}
+	options.FS = memory
+	store, err := OpenStore(options)
+	require.NoError(t, err)
+	memory.SetFault(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationRename && filepath.Dir(path) == store.getLogDirectory(secondLogID) {
+			memory.Kill()
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, err = store.CreateLog(secondLogID)
+	require.Equal(t, "whether the creation failed", err != nil, true)
+	memory.SetFault(nil)
+	store, err = OpenStore(options)
+	require.NoError(t, err)
+	_, err = store.Maintain()
+	require.NoError(t, err)
+	_, err = memory.List(store.getLogDirectory(secondLogID))
+	require.Equal(t, "whether the directory is gone", errors.Is(err, fs.ErrNotExist), true)
+}

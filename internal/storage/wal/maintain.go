@@ -49,6 +49,7 @@ func (s *Store) Maintain() (more bool, err error) {
 	run(s.logs[:1], (*Log).checkJournal, refreshSpace, (*Log).prepareJournal, (*Log).resizeBallast)
 	run(s.logs, (*Log).storeStartFence, (*Log).prepareSpare, (*Log).shrinkDoublewrite, (*Log).pruneTornTails, (*Log).refreshDiverged)
 	s.copyPinnedPages()
+	s.removeLeftovers()
 	s.divideCache()
 	for index, l := range s.logs {
 		if logError := logErrors[index]; logError != nil || l.GetMaintenanceError() != nil {

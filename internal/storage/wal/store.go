@@ -73,6 +73,8 @@ type Store struct {
 	logs       []*Log
 	logsByID   map[ids.LogID]*Log
 	closedLogs map[ids.LogID]*closedLog
+	// leftovers holds the directories in which the start found an interrupted creation, or a deletion that it could not finish.
+	leftovers []ids.LogID
 	// spareOwnerCount is the number of logs that have a spare, during Maintain. maintenanceCount counts its calls.
 	spareOwnerCount, maintenanceCount int
 	// hasCurrentFormat is set by raiseFormatVersion.
