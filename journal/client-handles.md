@@ -37,6 +37,16 @@ Records a second, in three alternating runs:
 | 4 connections, depth 32, 100 B | 95,443, 104,737, 99,411 | 107,478, 111,100, 95,548 |
 | 200 connections, 1 KiB | 29,272, 28,576, 27,813 | 28,871, 28,337, 26,746 |
 
+The last row was lower in every pair, so it was measured again with records of 100 B, 14 times each, in both orders. These are the medians and ranges:
+
+| | Before | After |
+|---|---|---|
+| Records a second | 35,628 (30,376 to 39,064) | 34,736 (28,373 to 40,075) |
+| The client's CPU for each, in µs | 28.1 (23.4 to 29.9) | 27.8 (24.6 to 33.9) |
+| The primary's | 28.8 (26.2 to 32.8) | 29.5 (26.7 to 35.8) |
+
+This machine cannot tell a loss of 2% from its noise.
+
 ## Many handles
 
 300 handles of one client against the same kind of cluster, one run each:
