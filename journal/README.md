@@ -61,6 +61,7 @@ has the current figures.
 | [witness-restart](witness-restart.md) | How does a witness rejoin when its disk may be an old copy? |
 | [removed-witnesses](removed-witnesses.md) | What keeps removed witnesses with old disks from committing an epoch? |
 | [witness-recovery](witness-recovery.md) | How do witnesses recover without any disk, or over a slow link? |
+| [witness-recovery-of-many-logs](witness-recovery-of-many-logs.md) | How do witnesses that have lost epochs get back logs that were changed, moved, created or deleted? |
 | **Connections** | |
 | [tls](tls.md) | What do 3,000 simultaneous handshakes cost, and what goes ahead of them? |
 | [learned-revocations](learned-revocations.md) | How do clients learn of revocations, and when must an authority not sign? |

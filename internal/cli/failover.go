@@ -32,7 +32,8 @@ from an older image.
 included. Saved records that only unreachable nodes have are lost; when such a node
 returns, it quarantines them.
 
-An override acts on one log. The one of the log 'default' also recovers the witnesses.
+An override appoints the primary of one log. That of the log 'default' also recovers
+witnesses that have lost epochs, for all logs at once.
 
 --yes accepts whichever log is the best at that moment. To accept only what a dry
 run showed, also pass its new primary and end offset as --appointee and --min-offset.`,
@@ -80,6 +81,7 @@ func runOverride(command *cobra.Command, client *admin.Client, flags *changeFlag
 			return withExitStatus(exitRefused, fmt.Errorf("--if-epoch is %d, but the newest known epoch is %d", flags.ifEpoch, status.Epoch))
 		}
 		outcome.DryRun = flags.dryRun
+		client.DescribeOtherLogs(command.Context(), outcome)
 		printProgress(command, "Plan: %s", outcome.Summary)
 		writePlanDetails(command.ErrOrStderr(), outcome)
 		if flags.dryRun {

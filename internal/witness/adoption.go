@@ -18,11 +18,11 @@ const maxBatchedAdoptions = 128
 func (c *Core) adoptLostRecords() {
 	s, survey := c.replica.state, c.leadership.survey
 	isInFlight := survey.transitionCount == s.Recovery.TransitionCount && !c.hasElapsed(survey.adoptedAt, roundTimeout)
-	if !s.MayLackEpochs || s.Halt != nil || s.NeedsRestoreID || isInFlight || c.isHaltInFlight() {
+	if !s.MayLackEpochs || s.Halt != nil || s.NeedsRestoreID || isInFlight || survey.blockedIndex == s.index || c.isHaltInFlight() {
 		return
 	}
 	proposal := &batch{IfClusterEpoch: s.Cluster.ClusterEpoch}
-	survey.blockers = map[ids.LogID]blocker{}
+	survey.blockers, c.recoverySummary = map[ids.LogID]blocker{}, recoverySummary{}
 	for _, id := range slices.Sorted(maps.Keys(s.Recovery.Halts)) {
 		if len(proposal.Transitions) >= maxBatchedAdoptions {
 			break
@@ -41,7 +41,9 @@ func (c *Core) adoptLostRecords() {
 			proposal.Transitions = append(proposal.Transitions, next)
 		}
 	}
-	if len(proposal.Transitions) > 0 && c.proposeCommand(command{Batch: proposal}) {
+	if len(proposal.Transitions) == 0 {
+		survey.blockedIndex = s.index
+	} else if c.proposeCommand(command{Batch: proposal}) {
 		survey.adoptedAt, survey.transitionCount = c.now, s.Recovery.TransitionCount
 	}
 }

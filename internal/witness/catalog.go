@@ -210,5 +210,6 @@ func (s *state) dropRemovals(acknowledgements []acknowledgement) {
 }
 
 func (s *state) dropFormerNodes() {
+	maps.DeleteFunc(s.Recovery.Reports, func(name string, _ nodeReport) bool { return s.Cluster.FindNode(name) == nil })
 	maps.DeleteFunc(s.Removals, func(name string, _ map[ids.LogID]wire.Removal) bool { return s.Cluster.FindNode(name) == nil })
 }

@@ -136,6 +136,16 @@ func TestRestoreBringsBackEveryLogInPagesWhileLeadersChange(t *testing.T) {
 	c.requireWait("")
 }
 
+func BenchmarkRestoreOfTheMostLogs(b *testing.B) {
+	c, _ := newClusterWithCreatedLogs(b, topology.MaxLogCount-1)
+	for b.Loop() {
+		c.restoreWitnessesFrom("main-1", c.witnesses)
+		elapsed := c.waitUntil("the recovery ends", time.Minute, func() bool { return c.findLeader() != "" && !c.getLeaderState().hasLoss() })
+		require.Equal(b, "the count of logs", len(c.getLeaderState().Logs), topology.MaxLogCount)
+		b.ReportMetric(elapsed.Seconds(), "simulated_s")
+	}
+}
+
 func TestOldDisksHaltOnlyTheLogsWhoseEpochsTheyLack(t *testing.T) {
 	t.Parallel()
 	c, _ := newClusterWithCreatedLogs(t, 2)

@@ -27,6 +27,8 @@ type nodeSurvey struct {
 	// adoptedAt and transitionCount are from the latest proposal of adoptions.
 	adoptedAt       time.Time
 	transitionCount uint64
+	// blockedIndex, unless a page has arrived since, is a Raft index at which nothing could be adopted.
+	blockedIndex uint64
 }
 
 // surveyCursor is the pending request to one node.
@@ -148,6 +150,7 @@ func (c *Core) handleSurveyPage(from wire.Endpoint, page *wire.SurveyPage) {
 	if !c.proposeSurveyUpdate(update) || hasOtherOverride {
 		return
 	}
+	survey.blockedIndex = 0
 	cursor.From, cursor.disk, cursor.isDone, survey.progressAt = page.Next, page.Disk, page.Next == 0, c.now
 	if !cursor.isDone {
 		c.requestSurveyPage(from, cursor)

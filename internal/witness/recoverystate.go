@@ -209,7 +209,7 @@ func (s *state) applySurveyUpdate(update *surveyUpdate) {
 		recovery.appliedNonce = update.Nonce
 	}
 	recovery.SettledIndex = max(recovery.SettledIndex, update.SettledIndex)
-	if update.Node != "" {
+	if s.Cluster.FindNode(update.Node) != nil {
 		if recovery.Reports == nil {
 			recovery.Reports = map[string]nodeReport{}
 		}
@@ -251,9 +251,6 @@ func (s *state) observeTransition(next *transition) {
 // reviewRecovery runs after each entry. It ends a loss once every node has reported and every lost record is back.
 func (s *state) reviewRecovery() {
 	recovery := &s.Recovery
-	if len(recovery.Reports) > 0 {
-		maps.DeleteFunc(recovery.Reports, func(name string, _ nodeReport) bool { return s.Cluster.FindNode(name) == nil })
-	}
 	if !s.hasLoss() || s.Halt != nil || len(s.listUnreportedNodes(recovery.LossIndex)) > 0 {
 		return
 	}

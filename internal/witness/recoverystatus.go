@@ -20,11 +20,11 @@ const (
 // logWaits holds the names of the logs that wait for each reason.
 type logWaits map[blocker][]string
 
-// recoverySummary caches listLogWaits, since a status is taken after each event.
+// recoverySummary caches listLogWaits for a state at index. The leader clears it when its reasons for not adopting change.
 type recoverySummary struct {
-	index     uint64
-	tickCount int
-	waits     logWaits
+	state *state
+	index uint64
+	waits logWaits
 }
 
 func formatNames(names []string) string {
@@ -125,8 +125,8 @@ func (w logWaits) format() string {
 // findRecoveryStatus returns what the recovery of all logs waits for, or the zero blocker.
 func (c *Core) findRecoveryStatus() blocker {
 	s, summary := c.replica.state, &c.recoverySummary
-	if summary.tickCount != c.tickCount && (summary.index != s.index || len(s.Recovery.Halts) > 0) {
-		*summary = recoverySummary{index: s.index, tickCount: c.tickCount, waits: c.listLogWaits()}
+	if summary.state != s || summary.index != s.index {
+		*summary = recoverySummary{s, s.index, c.listLogWaits()}
 	}
 	switch {
 	case s.Halt != nil && len(summary.waits) > 0:

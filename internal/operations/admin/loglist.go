@@ -153,7 +153,7 @@ type LogList struct {
 	// Logs is sorted by name.
 	Logs []LogSummary `json:"logs"`
 	// WitnessMajority is true if the list of logs is that of the witnesses' leader. Otherwise it is the union of what the reachable
-	// processes know, and may lack logs or have deleted ones.
+	// processes know, and may lack logs or have deleted ones. So is that of witnesses that have yet to adopt lost records.
 	WitnessMajority bool `json:"witness_majority"`
 	// Unreachable says, by name, why a process has not answered.
 	Unreachable map[string]string `json:"unreachable,omitempty"`
@@ -250,7 +250,7 @@ func buildLogList(processes []ProcessLogs, unreachable map[string]string) *LogLi
 	}
 	for _, process := range processes {
 		for _, report := range process.Logs {
-			if summaries[report.ID] == nil && leader == nil {
+			if summaries[report.ID] == nil && (leader == nil || leader.Witness.Halted || leader.Witness.IsRecovering) {
 				summaries[report.ID] = &LogSummary{}
 			}
 			if summary := summaries[report.ID]; summary != nil {

@@ -52,6 +52,31 @@ func PlanWitnessOverride(status *Status, allowsDataLoss bool) (outcome *Outcome,
 
 func needsTrustDisks(witness WitnessStatus) bool { return witness.NeedsTrustDisks }
 
+// DescribeOtherLogs adds to plan, a result of PlanWitnessOverride, what becomes of the logs other than `default`.
+func (c *Client) DescribeOtherLogs(ctx context.Context, plan *Outcome) {
+	list, err := c.ListLogs(ctx, "*")
+	if err != nil {
+		plan.Notes = append(plan.Notes, "the other logs continue from the data nodes' records too, and cannot be listed now: "+err.Error())
+		return
+	}
+	var names, waiting []string
+	for _, log := range list.Logs {
+		if log.ID == ids.DefaultLog {
+			continue
+		}
+		names = append(names, log.Name)
+		if log.Reports[log.Primary] == nil {
+			waiting = append(waiting, log.Name)
+		}
+	}
+	if len(names) > 0 {
+		plan.Notes = append(plan.Notes, "these logs continue from the newest record on a reachable process: "+formatNames(names))
+	}
+	if len(waiting) > 0 {
+		plan.Notes = append(plan.Notes, "these may then wait for their primary's node, or for a further override: "+formatNames(waiting))
+	}
+}
+
 // describeLaterAppointment describes the override's second step, which witnesses without a majority cannot plan.
 func (p planner) describeLaterAppointment(allowsDataLoss bool) {
 	var logs []string
@@ -117,7 +142,7 @@ func (c *Client) OverrideWitnesses(ctx context.Context, status *Status) (*Status
 	var blockedSince time.Time
 	isSettled := func(status *Status) bool {
 		leader := findWitnessLeader(status)
-		if !status.WitnessMajority || leader == nil {
+		if !status.WitnessMajority || leader == nil || leader.report.IsRecovering {
 			return false
 		}
 		if current := leader.Detail + leader.report.Command; current != blocker {

@@ -211,10 +211,16 @@ func assessTrim(status *Status, epoch ids.Epoch) Progress {
 }
 
 func assessWrites(status *Status) Progress {
-	if !status.Writable {
+	leader, remainder := findWitnessLeader(status), ""
+	switch {
+	case leader != nil && leader.report.IsRecovering:
+		return newPending("the witnesses to adopt the records of the data nodes")
+	case !status.Writable:
 		return newPending("the primary to accept writes: %s", status.Reason)
+	case leader != nil && leader.report.Halted:
+		remainder = "; " + leader.Detail
 	}
-	return newDone("%s is the primary of term %d and accepts writes", status.Primary, status.Term)
+	return newDone("%s is the primary of term %d and accepts writes%s", status.Primary, status.Term, remainder)
 }
 
 func assessJoin(status *Status, name string) Progress {
