@@ -21,11 +21,15 @@ Halts, the survey of members, adoption and the restore knew one log, which is on
 | Does one log's halt stop the others? | Only while a node is unreported and no operator has overridden. | Stopping all, as for `default`: one returning node would end failover for 10,000 logs. |
 | May a log fail over without its primary's report? | Only after `--allow-data-loss`. That primary may have swapped the successor out in a lost epoch. | Skipping epochs at once, as `default` does. The plan of the override shows the commit set of `default`, but could not show those of logs that the witnesses did not know yet. |
 | Is a lost deletion repeated? | If a member of the commit set executed it, or every node has reported and the commit set is incomplete. | Always: if only an async standby heard of it, the primary has gone on saving, perhaps for days after the restore. |
+| When is a name known to be unused? | After a loss, once every node has reported. After a restart, once all but one have, so only an unnoticed rollback can hide a log, and only one with no synchronous standby. | Every node after a restart too: a power cut that one node does not survive would stop creation. |
 | Two logs with one name | The later `CreatedAt` keeps it, and the other is renamed. | Deleting the earlier one, for the same reason. Renaming both: every client of the live log would fail. |
 
 `default` keeps two differences. Its record carries the cluster's, so its halt stops every log, and its adoption is the operator's own change. The choice of the record, `chooseAdoptedRecord`, is the same for all.
 
 The deltas needed no restore ID after all: hosts and witnesses compare digests of their epochs, which show any rollback.
+
+With stub nodes and simulated time, empty witnesses got back 10,000 logs of five replicas each in 21 s (`BenchmarkRestoreOfTheMostLogs`).
+Nearly all of that is 417 pages of records from the farthest node, one in each round trip of 40 to 50 ms.
 
 ## Wrong guesses
 

@@ -135,7 +135,6 @@ func (c *Core) mustAwaitRecovery(change topology.Change) bool {
 func (c *Core) resolveOverride(change *topology.Change) error {
 	s, current := c.replica.state, c.getConfiguration()
 	waits := c.listLogWaits()
-	isUnreported := len(s.listUnreportedNodes(s.Recovery.LossIndex)) > 0
 	var kind topology.Kind
 	switch {
 	case s.Halt != nil:
@@ -146,7 +145,7 @@ func (c *Core) resolveOverride(change *topology.Change) error {
 		return nil
 	case waits.findCommand() == commandTrustDisks:
 		kind = topology.KindAdoptLogs
-	case change.Kind == topology.KindAllowDataLoss && s.MayLackEpochs && (len(waits) > 0 || isUnreported && !s.Recovery.AllowsDataLoss):
+	case change.Kind == topology.KindAllowDataLoss && (len(waits) > 0 || len(s.listPossibleCreationHolders()) > 0):
 		kind = topology.KindAbandonEpochs
 	default:
 		return nil

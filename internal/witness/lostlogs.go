@@ -69,18 +69,28 @@ func (c *Core) findAbsenceBlocker(isSelected func(*halt) bool) blocker {
 		return s.findRecoveryBlocker(ids.DefaultLog)
 	case c.isSurveying():
 		return surveyBlocker
-	case !s.hasLoss():
-		return blocker{}
 	}
-	unreported := s.listUnreportedNodes(s.Recovery.LossIndex)
-	if found := s.findLostLog(isSelected); found != (blocker{}) || len(unreported) == 0 || s.Recovery.AllowsDataLoss {
+	unreported := s.listPossibleCreationHolders()
+	if found := s.findLostLog(isSelected); found != (blocker{}) || len(unreported) == 0 {
 		return found
 	}
-	found := blocker{"an epoch that the witnesses have lost may have created this log; start, reconnect or remove " + formatNames(unreported), commandAllowDataLoss}
-	if !s.MayLackEpochs {
+	found := blocker{"the witnesses may have lost the creation of this log; start, reconnect or remove " + formatNames(unreported), commandAllowDataLoss}
+	if s.hasLoss() && !s.MayLackEpochs {
 		found.command = commandTrustDisks
 	}
 	return found
+}
+
+// listPossibleCreationHolders returns the unreported nodes that may have a log whose creation is lost, unless an operator has given that up.
+func (s *state) listPossibleCreationHolders() []string {
+	switch {
+	case s.Recovery.MayLackLogs:
+		return s.listUnreportedNodes(s.Recovery.RestartIndex)
+	case s.hasLoss() && !s.Recovery.AllowsDataLoss:
+		return s.listUnreportedNodes(s.Recovery.LossIndex)
+	default:
+		return nil
+	}
 }
 
 // findLostLog returns the blocker of a selected log that only data nodes know, or the zero blocker.

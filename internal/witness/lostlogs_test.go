@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -304,6 +305,31 @@ func TestNameOfALogOnUnreportedNodesIsNeitherDeniedNorReused(t *testing.T) {
 	require.Equal(t, "the log with the name", c.findRecord("remote").Log, created.Log)
 	require.Equal(t, "the renamed log", c.findRecord(fmt.Sprintf("remote.old-%d", lost.Log)).Log, lost.Log)
 	require.Equal(t, "its holders", c.listHolders(lost.Log), remoteNodes)
+}
+
+func TestRestartProvesNoNameUnusedWhileTwoNodesAreUnreported(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	restoreImages := c.saveWitnessImages()
+	c.createPlacedLog("remote", "east=1,west=1")
+	c.blockLinks(remoteNodes, c.witnesses)
+	restoreImages()
+	c.runFor(3 * time.Second)
+	_, err := c.submitRequest("w3", newCreation("remote"))
+	require.ErrorContains(t, err, "start, reconnect or remove east-1, west-1")
+	c.requireWait("")
+	c.commitJSON("w3", allowDataLossJSON)
+	c.createPlacedLog("remote", "main=2")
+}
+
+func TestOneStoppedNodeDelaysNoLogAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 3)
+	applyToNames(c.names, c.killHost)
+	applyToNames(slices.Concat(c.witnesses, mainNodes, remoteNodes[:1]), c.startHost)
+	c.waitUntilLogsAreHealthy(5 * time.Second)
+	c.createPlacedLog("orders", "main=2")
+	require.Equal(t, "the forced term", c.requireChange("log-0").ForcedTerm, 0)
 }
 
 func TestLostDeletionIsRepeatedUnlessTheLogHasGoneOnSaving(t *testing.T) {

@@ -31,6 +31,8 @@ type recoveryState struct {
 	SettledIndex uint64 `json:"settled_index,omitempty"`
 	// AllowsDataLoss is true once an operator has given up what the nodes that are unreported since LossIndex know.
 	AllowsDataLoss bool `json:"allows_data_loss,omitempty"`
+	// MayLackLogs is true from a restart while the unreported nodes could have a whole log with a synchronous standby.
+	MayLackLogs bool `json:"may_lack_logs,omitempty"`
 	// Reports holds the latest complete report of each node.
 	Reports map[string]nodeReport `json:"reports,omitempty"`
 	// Halts has the halt of each log other than ids.DefaultLog, including logs that the witnesses do not have.
@@ -196,6 +198,11 @@ func (s *state) recordHalt(cause halt) {
 
 func (s *state) beginLoss() { s.Recovery.LossIndex, s.Recovery.AllowsDataLoss = s.index, false }
 
+func (s *state) recordRestart(term uint64) {
+	s.Recovery.RestartTerm, s.Recovery.RestartIndex = term, s.index
+	s.Recovery.MayLackLogs = s.defaultView.Term != 0 // A new cluster need not start all its nodes.
+}
+
 func (s *state) recordWaiver(term uint64) {
 	s.WaivedTerm, s.MayLackEpochs = term, true
 	s.Recovery.Waivers = append(slices.Clip(s.Recovery.Waivers[max(0, len(s.Recovery.Waivers)+1-maxWaivers):]), term)
@@ -241,7 +248,7 @@ func (s *state) observeTransition(next *transition) {
 		s.MayLackEpochs = true
 		s.beginLoss()
 	case change.Kind == topology.KindAbandonEpochs:
-		s.Recovery.AllowsDataLoss = true
+		s.Recovery.AllowsDataLoss, s.Recovery.MayLackLogs = true, false
 		for _, cause := range s.Recovery.Halts {
 			cause.MayLoseData = true
 		}
@@ -251,6 +258,7 @@ func (s *state) observeTransition(next *transition) {
 // reviewRecovery runs after each entry. It ends a loss once every node has reported and every lost record is back.
 func (s *state) reviewRecovery() {
 	recovery := &s.Recovery
+	recovery.MayLackLogs = recovery.MayLackLogs && len(s.listUnreportedNodes(recovery.RestartIndex)) > 1
 	if !s.hasLoss() || s.Halt != nil || len(s.listUnreportedNodes(recovery.LossIndex)) > 0 {
 		return
 	}

@@ -169,7 +169,7 @@ func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
 	case decoded.Halt != nil:
 		s.recordHalt(*decoded.Halt)
 	case decoded.RestartTerm > s.Recovery.RestartTerm:
-		s.Recovery.RestartTerm, s.Recovery.RestartIndex = decoded.RestartTerm, s.index
+		s.recordRestart(decoded.RestartTerm)
 	case decoded.WaivedTerm > s.WaivedTerm:
 		s.recordWaiver(decoded.WaivedTerm)
 	case decoded.HasAllEpochs:
