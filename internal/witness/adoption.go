@@ -88,9 +88,9 @@ func (c *Core) chooseAdoption(cause halt) (*adoption, blocker) {
 		switch missing, isFinal := c.assessDeletion(&newest, offer); {
 		case isFinal:
 			newest.Epoch, newest.IsDeleted = max(newest.Epoch, cause.Epoch), true
-			return &adoption{base: base, record: newest, isEdited: true, summary: "repeated a deletion that the witnesses had lost"}, blocker{}
+			return &adoption{base: base, record: newest, isEdited: true, summary: "repeated a lost deletion"}, blocker{}
 		case len(missing) > 0 && !mayLoseData:
-			reason := fmt.Sprintf("a lost epoch deleted it, but %s may have saved records since; start or reconnect that", formatNames(missing))
+			reason := "a lost epoch deleted it, but it may have saved records since; start or reconnect " + formatNames(missing)
 			return nil, blocker{reason, commandAllowDataLoss}
 		}
 		mayLoseData, suffix = true, "; a lost epoch deleted this log, but its commit set may have saved records since, so delete it again"
@@ -159,7 +159,8 @@ func (a *adoption) rename() *adoption {
 
 // newAdoptionTransition returns a transition whose IfEpoch is 0 if the witnesses do not have the log.
 func (c *Core) newAdoptionTransition(adopted *adoption) (transition, error) {
-	change := topology.Change{Kind: topology.KindAdopt, Log: adopted.record.Log, IfEpoch: adopted.base.Epoch, Actor: c.options.Self.Name, Time: c.now.UTC()}
+	change := c.newOwnChange(topology.KindAdopt)
+	change.Log, change.IfEpoch = adopted.record.Log, adopted.base.Epoch
 	next := topology.NewView(c.getCluster(), &adopted.record)
 	if adopted.isEdited {
 		edit := change

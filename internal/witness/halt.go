@@ -47,7 +47,8 @@ func (c *Core) checkNodeEpochs(name string, knownEpochs wire.Epochs) {
 }
 
 func (c *Core) proposeHalt(cause halt) {
-	if !c.isLeader() || c.isHaltInFlight() || c.replica.mergeHalt(cause) == nil || !c.proposeSurveyUpdate(&surveyUpdate{Halts: []halt{cause}}) {
+	if !c.isLeader() || c.isHaltInFlight() || c.replica.mergeHalt(cause) == nil ||
+		!c.proposeSurveyUpdate(&surveyUpdate{Halts: []halt{cause}}) {
 		return
 	}
 	if survey := c.leadership.survey; survey != nil && survey.cursors[cause.Node] != nil && survey.cursors[cause.Node].isDone {
@@ -81,7 +82,8 @@ func (s *state) describeHalt(cause halt) string {
 	case cause.Epoch == log.Configuration.Epoch:
 		return fmt.Sprintf("%s: %s knows an epoch %d that the witnesses' disks had lost", subject, cause.Node, cause.Epoch)
 	default:
-		return fmt.Sprintf("%s: %s knows epoch %d, but the witnesses' disks end at epoch %d", subject, cause.Node, cause.Epoch, log.Configuration.Epoch)
+		return fmt.Sprintf("%s: %s knows epoch %d, but the witnesses' disks end at epoch %d",
+			subject, cause.Node, cause.Epoch, log.Configuration.Epoch)
 	}
 }
 

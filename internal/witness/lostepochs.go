@@ -23,7 +23,8 @@ func (c *Core) getDueWaivedTerm() uint64 {
 	return c.waivedTerm
 }
 
-// hasLegacyOverride reports whether the last override or restore may be that of a release which neither surveyed the members nor skipped epochs.
+// hasLegacyOverride reports whether the last override or restore may be that of a release
+// which neither surveyed the members nor skipped epochs.
 func (s *state) hasLegacyOverride() bool {
 	isLegacyRestore := s.getDefaultLog().History[0].Change.Kind == topology.KindAdopt && s.RestoreID == "" && !s.NeedsRestoreID
 	return len(s.defaultView.EarlierForcedTerms) == 0 && (s.defaultView.ForcedTerm != 0 || isLegacyRestore)
@@ -81,7 +82,8 @@ func (s *state) findRecoveryBlocker(id ids.LogID) blocker {
 		return surveyBlocker
 	case !isReadQuorum(log.Configuration, hasReported):
 		slices.Sort(missing)
-		return blocker{"too few replicas have answered since the witnesses restarted; start or reconnect " + formatNames(missing), commandTrustDisks}
+		description := "too few replicas have answered since the witnesses restarted; start or reconnect " + formatNames(missing)
+		return blocker{description, commandTrustDisks}
 	}
 	return blocker{}
 }
@@ -120,7 +122,8 @@ func (s *state) mayHaveSavedInLostEpoch(record *topology.Configuration, unreport
 		name := record.FindMember(process.Member).Name
 		return !s.hasReported(name, s.Recovery.LossIndex) || s.Recovery.Reports[name].Disk != process.Disk
 	}
-	return isUnreported(record.Primary()) || unreportedCount > record.Policy.SyncStandbys && slices.ContainsFunc(record.CommitSet, isUnreported)
+	return isUnreported(record.Primary()) ||
+		unreportedCount > record.Policy.SyncStandbys && slices.ContainsFunc(record.CommitSet, isUnreported)
 }
 
 // canSkipEpochs reports whether a process would run the forced term that a skip starts.
@@ -163,8 +166,8 @@ func (c *Core) findChangeBlocker(change topology.Change) blocker {
 	case found != blocker{}:
 		return found
 	case c.mustAwaitPrimary(change):
-		return blocker{description: fmt.Sprintf("a data node that has not answered since the witnesses' disks were overridden could undo this change; "+
-			"start every data node, or appoint a primary first, if need be with `%s`", commandTrustDisks)}
+		return blocker{description: fmt.Sprintf("a data node that has not answered since the witnesses' disks were overridden "+
+			"could undo this change; start every data node, or appoint a primary first, if need be with `%s`", commandTrustDisks)}
 	default:
 		return blocker{}
 	}

@@ -74,14 +74,16 @@ func (c *Core) findAbsenceBlocker(isSelected func(*halt) bool) blocker {
 	if found := s.findLostLog(isSelected); found != (blocker{}) || len(unreported) == 0 {
 		return found
 	}
-	found := blocker{"the witnesses may have lost the creation of this log; start, reconnect or remove " + formatNames(unreported), commandAllowDataLoss}
+	description := "the witnesses may have lost the creation of this log; start, reconnect or remove " + formatNames(unreported)
+	found := blocker{description, commandAllowDataLoss}
 	if s.hasLoss() && !s.MayLackEpochs {
 		found.command = commandTrustDisks
 	}
 	return found
 }
 
-// listPossibleCreationHolders returns the unreported nodes that may have a log whose creation is lost, unless an operator has given that up.
+// listPossibleCreationHolders returns the unreported nodes that may have a log whose creation is lost,
+// unless an operator has given that up.
 func (s *state) listPossibleCreationHolders() []string {
 	switch {
 	case s.Recovery.MayLackLogs:

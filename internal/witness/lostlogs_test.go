@@ -44,6 +44,8 @@ func (c *cluster) findRecord(name string) *topology.Configuration {
 
 func (c *cluster) getLeaderStatus() Status { return c.hosts[c.findLeader()].core.GetStatus() }
 
+func (c *cluster) hasRecovered() bool { return c.findLeader() != "" && !c.getLeaderState().hasLoss() }
+
 func (c *cluster) requireWait(command string, texts ...string) {
 	c.t.Helper()
 	status := c.getLeaderStatus()
@@ -57,7 +59,8 @@ func (c *cluster) requireWait(command string, texts ...string) {
 // changeLog sets sync_timeout to a value that the log does not have.
 func (c *cluster) changeLog(name string) (Result, error) {
 	value := fmt.Sprintf("%dms", 100+c.now.Sub(testStart).Milliseconds()%4000)
-	return c.submitRequest("w2", Request{LogName: name, Change: topology.Change{Kind: topology.KindSetPolicy, Key: "sync_timeout", Value: value}})
+	change := topology.Change{Kind: topology.KindSetPolicy, Key: "sync_timeout", Value: value}
+	return c.submitRequest("w2", Request{LogName: name, Change: change})
 }
 
 func (c *cluster) requireChange(name string) *topology.View {
@@ -111,10 +114,13 @@ func (c *cluster) moveToRemoteNodes(old *topology.Configuration) *topology.Confi
 		member.ID = ids.MemberID(moved.NextID)
 		moved.NextID++
 		moved.Members = append(moved.Members, member)
-		moved.CommitSet = append(moved.CommitSet, topology.Process{Member: member.ID, Boot: c.hosts[name].node.report.Process.Boot, Disk: "disk"})
+		process := c.hosts[name].node.report.Process
+		process.Member = member.ID
+		moved.CommitSet = append(moved.CommitSet, process)
 	}
 	leader := c.hosts[c.findLeader()]
-	entry := topology.HistoryEntry{Epoch: moved.Epoch, Change: topology.Change{Kind: topology.KindSwitchover, Log: old.Log, IfEpoch: old.Epoch}}
+	change := topology.Change{Kind: topology.KindSwitchover, Log: old.Log, IfEpoch: old.Epoch}
+	entry := topology.HistoryEntry{Epoch: moved.Epoch, Change: change}
 	proposal := &batch{IfClusterEpoch: c.newest.ClusterEpoch, Transitions: []transition{{Configuration: &moved, Entry: entry}}}
 	c.checkWitness(leader, leader.core.runEvent(c.now, func() { leader.core.proposeCommand(command{Batch: proposal}) }))
 	c.runFor(2 * time.Second)
@@ -132,7 +138,7 @@ func TestRestoreBringsBackEveryLogInPagesWhileLeadersChange(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnknownLog)
 	require.ErrorIs(t, c.hosts["w3"].core.checkLogList(), ErrUnavailable)
 	c.killHost(c.findLeader())
-	c.waitUntil("the recovery ends", 10*time.Second, func() bool { return c.findLeader() != "" && !c.getLeaderState().hasLoss() })
+	c.waitUntil("the recovery ends", 10*time.Second, c.hasRecovered)
 	require.Equal(t, "epochs", c.getLeaderState().listEpochs(), expected)
 	c.requireWait("")
 }
@@ -141,7 +147,7 @@ func BenchmarkRestoreOfTheMostLogs(b *testing.B) {
 	c, _ := newClusterWithCreatedLogs(b, topology.MaxLogCount-1)
 	for b.Loop() {
 		c.restoreWitnessesFrom("main-1", c.witnesses)
-		elapsed := c.waitUntil("the recovery ends", time.Minute, func() bool { return c.findLeader() != "" && !c.getLeaderState().hasLoss() })
+		elapsed := c.waitUntil("the recovery ends", time.Minute, c.hasRecovered)
 		require.Equal(b, "the count of logs", len(c.getLeaderState().Logs), topology.MaxLogCount)
 		b.ReportMetric(elapsed.Seconds(), "simulated_s")
 	}
@@ -228,7 +234,7 @@ func TestQuorumOfNodesWithoutALogsReplicasProvesNothingAboutIt(t *testing.T) {
 	c.blockLinks(remoteNodes, c.witnesses)
 	restoreImages()
 	c.runFor(3 * time.Second)
-	c.requireWait(commandTrustDisks, "remote (too few replicas have answered since the witnesses restarted; start or reconnect east-1, west-1)")
+	c.requireWait(commandTrustDisks, "remote (too few replicas have answered", "start or reconnect east-1, west-1)")
 	_, err := c.changeLog("remote")
 	require.ErrorContains(t, err, "too few replicas")
 	require.Equal(t, "the forced term of a log with a quorum", c.requireChange("log-0").ForcedTerm, 0)
@@ -259,6 +265,95 @@ func TestLogWhosePrimaryIsUnreportedWaitsAndTheOthersGoOn(t *testing.T) {
 	c.commitJSON("w3", allowDataLossJSON)
 	c.waitUntilLogsAreHealthy(5 * time.Second)
 	require.Equal(t, "whether the offsets are marked as reused", c.findRecord(name).ReusedOffset != nil, true)
+}
+
+func TestChangeSkipsEpochsForAnUnreportedNodeThatIsNoMember(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	c.createPlacedLog("orders", "main=2")
+	c.killHost("west-1")
+	c.restoreEmptyWitnesses()
+	changed := c.requireChange("orders")
+	require.Equal(t, "the forced term", changed.ForcedTerm, ids.Term(changed.Epoch))
+}
+
+func TestChangeWaitsForTheReachableNodesInsteadOfSkipping(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 1)
+	c.blockLinks([]string{"west-1"}, c.witnesses)
+	leader := c.hosts[c.findLeader()]
+	c.checkWitness(leader, leader.core.runEvent(c.now, func() { leader.core.proposeCommand(command{WaivedTerm: 1}) }))
+	c.runFor(TickInterval)
+	c.schedule(roundTimeout/3, func() { clear(c.blocked) })
+	require.Equal(t, "the forced term", c.requireChange("log-0").ForcedTerm, 0)
+}
+
+func TestRemovalProvesALossOnlyIfItContradictsARecord(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	record := c.createPlacedLog("orders", "main=2")
+	for name, test := range map[string]struct {
+		cause    halt
+		expected bool
+	}{
+		"from an unknown log":     {halt{Log: 7, Node: "east-1", IsDeleted: true}, false},
+		"of a former member":      {halt{Log: record.Log, Node: "east-1"}, false},
+		"of a member":             {halt{Log: record.Log, Node: record.Members[0].Name}, true},
+		"that deleted a live log": {halt{Log: record.Log, Node: "east-1", IsDeleted: true}, true},
+	} {
+		test.cause.Epoch, test.cause.IsRemoved = record.Epoch, true
+		require.Equal(t, "lacksEpoch for a removal "+name, c.getLeaderState().lacksEpoch(test.cause), test.expected)
+	}
+}
+
+func TestLostDeletionWaitsForACommitSetThatMayHaveGoneOnSaving(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	old := c.createPlacedLog("orders", "east=1,west=1")
+	restoreImages := c.saveWitnessImages()
+	c.hosts["main-1"].node.pastRemovals = map[ids.LogID]wire.Removal{old.Log: {Log: old.Log, Epoch: old.Epoch + 1, IsDeleted: true}}
+	c.blockLinks(remoteNodes, c.witnesses)
+	restoreImages()
+	c.runFor(3 * time.Second)
+	c.commitJSON("w3", trustDisksJSON)
+	c.runFor(2 * time.Second)
+	c.requireWait(commandAllowDataLoss, "orders (a lost epoch deleted it, but it may have saved records since")
+
+	// The adoption could name the leaving node.
+	c.commitJSON("w3", `{"kind": "remove_standby", "name": "main-3"}`)
+	c.runFor(3 * time.Second)
+	require.Equal(t, "whether the node is still draining", c.newest.FindMemberByName("main-3").IsDraining, true)
+	clear(c.blocked)
+	c.runFor(3 * time.Second)
+	require.Equal(t, "the holders", c.listHolders(old.Log), remoteNodes)
+	c.requireWait("")
+}
+
+func TestNewestRecordIsAdoptedWhicheverNodeAnswersLast(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 1)
+	restoreWest := c.saveNodeImage("west-1")
+	expected := c.requireChange("log-0")
+	applyToNames(c.witnesses, c.killHost)
+	restoreWest()
+	c.restoreEmptyWitnesses()
+	c.requireWait("")
+	require.Equal(t, "the epoch", c.findRecord("log-0").Epoch, expected.Epoch)
+}
+
+// A renaming takes the next number, which a node that has not reported may know for another record.
+func TestLostEpochWithTheNumberOfAnAdoptionGetsASuccessor(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	lost := c.createPlacedLog("orders", "main=2")
+	core, own := c.hosts[c.findLeader()].core, *lost
+	own.IsAdoption = true
+	core.replica.Logs[lost.Log].Configuration = &own
+	core.recordOffer("main-1", wire.NewSurveyEntry(lost))
+	adopted, _ := core.chooseAdoption(newSurveyedHalt("main-1", wire.NewSurveyEntry(lost)))
+	next, err := core.newAdoptionTransition(adopted)
+	require.NoError(t, err)
+	require.Equal(t, "the epoch", next.Configuration.Epoch, lost.Epoch+1)
 }
 
 func TestSkipNeedsProofThatNoLostEpochSavedARecord(t *testing.T) {
@@ -416,9 +511,10 @@ func TestLaterOfTwoLogsWithOneNameKeepsIt(t *testing.T) {
 		require.Equal(t, "the log with the name", c.findRecord("orders").Log, later.Log)
 		renamed := c.hosts["east-1"].node.replicas[earlier.Log].configuration
 		require.Equal(t, "the name of the earlier log on its node", renamed.Name, fmt.Sprintf("orders.old-%d", earlier.Log))
-		require.NoError(t, topology.ValidateLogName((&adoption{record: topology.Configuration{Name: strings.Repeat("a", 63), Log: 1 << 53}}).rename().record.Name))
 		c.requireWait("")
 	}
+	longest := &adoption{record: topology.Configuration{Name: strings.Repeat("a", 63), Log: 1 << 53}}
+	require.NoError(t, topology.ValidateLogName(longest.rename().record.Name))
 }
 
 func TestSkippedEpochThatAddedANodeAgainDeletesNoReplica(t *testing.T) {
@@ -511,5 +607,6 @@ func TestMalformedSurveyPagesAreIgnored(t *testing.T) {
 		c.sendFromNode("west-1", leader, &wire.Control{SurveyPage: &page})
 	}
 	c.sendFromNode("east-1", leader, &wire.Control{SurveyPage: &wire.SurveyPage{Survey: request}})
-	require.Equal(t, "the unreported nodes", c.getLeaderState().listUnreportedNodes(c.getLeaderState().Recovery.LossIndex), []string{"west-1"})
+	s := c.getLeaderState()
+	require.Equal(t, "the unreported nodes", s.listUnreportedNodes(s.Recovery.LossIndex), []string{"west-1"})
 }

@@ -118,7 +118,8 @@ func (c *Core) requestSurveyPage(to wire.Endpoint, cursor *surveyCursor) {
 }
 
 func (c *Core) handleSurveyPage(from wire.Endpoint, page *wire.SurveyPage) {
-	if !c.isLeader() || c.leadership.survey == nil || len(page.Entries) > wire.MaxSurveyEntries || page.Next != 0 && page.Next <= page.From {
+	isMalformed := len(page.Entries) > wire.MaxSurveyEntries || page.Next != 0 && page.Next <= page.From
+	if !c.isLeader() || c.leadership.survey == nil || isMalformed {
 		return
 	}
 	survey := c.leadership.survey
@@ -142,7 +143,8 @@ func (c *Core) handleSurveyPage(from wire.Endpoint, page *wire.SurveyPage) {
 	}
 	// Only a skip of epochs outranks a separate override that has a lower epoch, so such a node stays unreported until then.
 	hasOtherOverride := c.replica.MayLackEpochs && slices.ContainsFunc(page.Entries, func(entry wire.SurveyEntry) bool {
-		return entry.Log == ids.DefaultLog && entry.ForcedTerm > c.getConfiguration().ForcedTerm && entry.Epoch <= c.getConfiguration().Epoch
+		own := c.getConfiguration()
+		return entry.Log == ids.DefaultLog && entry.ForcedTerm > own.ForcedTerm && entry.Epoch <= own.Epoch
 	})
 	if page.Next == 0 && !hasOtherOverride {
 		update.Node, update.Report = from.Name, nodeReport{Index: survey.index, Disk: page.Disk}

@@ -110,7 +110,8 @@ func (c *Core) findNewestReport() string {
 	reports := c.restart.reports
 	names := append([]string{c.options.Self.Name}, slices.Sorted(maps.Keys(reports))...)
 	// Several separate overrides and waivers can each exclude another's disks. The survey then finds what the choice loses.
-	if current := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return c.lacksCommittedEpoch(reports[name]) }); len(current) > 0 {
+	current := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return c.lacksCommittedEpoch(reports[name]) })
+	if len(current) > 0 {
 		names = current
 	}
 	return slices.MaxFunc(names, func(leftName, rightName string) int {

@@ -56,7 +56,8 @@ func TestEmptyWitnessesGetBackEveryLogAndBothThatHadOneName(t *testing.T) {
 	}
 	clustertest.WaitUntil(t, func() error {
 		list, err := c.GetAdmin().ListLogs(c.NewContext(), "*")
-		if err == nil && (len(list.Logs) != len(expected)+1 || slices.ContainsFunc(list.Logs, func(log admin.LogSummary) bool { return !log.Writable })) {
+		isUnwritable := func(log admin.LogSummary) bool { return !log.Writable }
+		if err == nil && (len(list.Logs) != len(expected)+1 || slices.ContainsFunc(list.Logs, isUnwritable)) {
 			return fmt.Errorf("the logs are %+v, expected default and %v, all writable", list.Logs, expected)
 		}
 		return err

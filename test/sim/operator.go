@@ -85,7 +85,8 @@ func (s *logSimulation) checkAnswer(w *witnessShell, answered *operation, epochA
 
 // checkOperation runs when a change is committed.
 func (s *logSimulation) checkOperation(change topology.Change) {
-	if isOverride := change.Kind.IsRecovery() && s.operations[change.Request] != nil; change.Kind.GetOrigin() != topology.OriginOperator && !isOverride {
+	isOverride := change.Kind.IsRecovery() && s.operations[change.Request] != nil
+	if change.Kind.GetOrigin() != topology.OriginOperator && !isOverride {
 		return
 	}
 	requested := s.operations[change.Request]

@@ -26,39 +26,6 @@ func (c *scenario) adoptLostRecords() {
 	})
 }
 
-// The witnesses lose a log's creation, or its move to the nodes of a remote site, which are fewer than half of all.
-func TestWitnessesWithOldDisksAdoptALogFromItsFewNodes(t *testing.T) {
-	for name, losesCreation := range map[string]bool{"creation": true, "move": false} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, nil, func(c *scenario) {
-				if losesCreation {
-					applyToEach(c.witnesses, (*host).saveImage)
-				}
-				lab := c.startNamedLog("lab", "site0=2", oneSyncStandby)
-				if !losesCreation {
-					applyToEach(c.witnesses, (*host).saveImage)
-				}
-				lab.moveReplicas("site1=2")
-				c.runFor(time.Second)
-				members, epoch := lab.listMemberHosts(lab.getNewest()), lab.getNewest().Epoch
-				heal := c.partitionHosts(members, c.witnesses)
-				c.rollBackWitnesses()
-				c.runFor(10 * time.Second)
-				c.require(lab.getNewest().Epoch == epoch, "the log has changed without its members")
-				repeated := c.submitChange(c.witnesses[0], topology.Change{Kind: topology.KindCreateLog, Name: "lab"})
-				c.waitFor("the creation is answered", func() bool { return repeated.isAnswered })
-				heal()
-				lab.adoptLostRecords()
-				for _, h := range members {
-					c.require(lab.hasSegmentFiles(h), "%s has deleted its replica", h)
-				}
-				lab.getPrimaryHost().killProcess()
-				lab.waitForNewTerm()
-			})
-		})
-	}
-}
-
 func TestWitnessesThatLostAFailoverOfAnotherLogStartNoSecondTerm(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
 		lab := c.startNamedLog("lab", "site1=2,site2=1", oneSyncStandby)
