@@ -32,7 +32,17 @@ through failures of the witnesses' leader, without losing a last copy and withou
 
 3,000 logs on 12 nodes give each node 249 to 251 primaries. A rebalance onto a fifth node of a site moves exactly the replicas and primaries that this node ends up with.
 
-The leader plans at most 256 logs and proposes at most 32 changes in a tick, and has at most 128 moves in progress. A move stops counting after a minute, so that blocked ones do not stop the rest.
+The rate of moves decides how long appends wait. These are removals of one of five nodes with 80 logs, ten of them with a writer, with all eight processes on three cores of a loaded machine.
+Without a removal, the longest append took 18 to 49 ms.
+
+| Changes in a tick of 50 ms | Moves at one time | The removal | The longest append, in three runs |
+|---|---|---|---|
+| 32 | 128 | 2.3 s | 138, 149 and 171 ms |
+| 4 | 32 | 3.3 to 4.2 s | 91, 180 and 235 ms |
+| 2 | 32 | 3.9 to 4.4 s | 84, 106 and 126 ms |
+
+With 300 logs, whose idle replicas took two of those cores already, the first setting gave 650 and 740 ms, and even one change in a tick gave 174 and 181 ms.
+So the leader proposes one change in a tick for every three nodes, and at least two, with 16 times as many moves in progress. It plans at most 256 logs in a tick. A move stops counting after a minute, so that blocked ones do not stop the rest.
 A log that has its placement is planned only when it or the cluster's record changes.
 
 ## What failed

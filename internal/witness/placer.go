@@ -11,11 +11,10 @@ import (
 )
 
 const (
-	// maxPlansPerTick and maxStepsPerTick bound the time that the placer takes from the detector, and the rate of its changes.
+	// maxPlansPerTick bounds the time that the placer takes from the detector.
 	maxPlansPerTick = 256
-	maxStepsPerTick = 32
-	// maxActiveMoves bounds the logs that copy a replica or switch over at one time.
-	maxActiveMoves = 128
+	// activeMovesPerStep gives the bound on the logs that copy a replica or switch over at one time, from that on the steps in a tick.
+	activeMovesPerStep = 16
 	// activeMoveTimeout is when a move stops counting against that bound, so that blocked ones do not stop all others.
 	activeMoveTimeout = time.Minute
 	// replanInterval is the period at which a log that waits is planned again, and a removal or a rebalance is checked for its end.
@@ -31,7 +30,7 @@ type placer struct {
 	// queue holds the logs to plan, and isQueued indexes it.
 	queue    []ids.LogID
 	isQueued map[ids.LogID]bool
-	// waiting holds the logs that lack their placement, and throttled those of them that wait only for maxActiveMoves.
+	// waiting holds the logs that lack their placement, and throttled those of them that wait only for other moves to end.
 	waiting, throttled map[ids.LogID]bool
 	// activeMoves holds the start of each move.
 	activeMoves map[ids.LogID]time.Time
@@ -52,6 +51,14 @@ func (p *placer) queueLogs(logs ...ids.LogID) {
 			p.queue, p.isQueued[log] = append(p.queue, log), true
 		}
 	}
+}
+
+// getMaxStepsPerTick bounds the rate of changes. Each costs every member of its log a flush, which commits would wait behind.
+func (c *Core) getMaxStepsPerTick() int { return max(2, len(c.getCluster().Nodes)/3) }
+
+// countFreeMoves returns how many more moves may start.
+func (c *Core) countFreeMoves() int {
+	return activeMovesPerStep*c.getMaxStepsPerTick() - len(c.leadership.placer.activeMoves)
 }
 
 func (c *Core) newPlanner() *placement.Planner {
@@ -115,8 +122,8 @@ func (c *Core) tickPlacer() {
 		c.finishDrain()
 		c.planRebalance()
 	}
-	if freeCount := maxActiveMoves - len(p.activeMoves); freeCount > 0 && len(p.queue) < maxPlansPerTick {
-		p.queueLogs(slices.Sorted(maps.Keys(p.throttled))[:min(len(p.throttled), freeCount, maxStepsPerTick)]...)
+	if freeCount := c.countFreeMoves(); freeCount > 0 && len(p.queue) < maxPlansPerTick {
+		p.queueLogs(slices.Sorted(maps.Keys(p.throttled))[:min(len(p.throttled), freeCount, c.getMaxStepsPerTick())]...)
 	}
 	if len(p.queue) > 0 || len(p.plannedMoves) > 0 {
 		c.takeSteps(c.newPlanner())
@@ -125,12 +132,12 @@ func (c *Core) tickPlacer() {
 
 func (c *Core) takeSteps(planner *placement.Planner) {
 	p, stepCount := c.leadership.placer, 0
-	for planCount := 0; planCount < maxPlansPerTick && stepCount < maxStepsPerTick; planCount++ {
+	for planCount := 0; planCount < maxPlansPerTick && stepCount < c.getMaxStepsPerTick(); planCount++ {
 		var change topology.Change
 		switch {
 		case len(p.queue) > 0:
 			change = c.planQueuedLog(planner)
-		case len(p.plannedMoves) > 0 && len(p.activeMoves) < maxActiveMoves:
+		case len(p.plannedMoves) > 0 && c.countFreeMoves() > 0:
 			change = c.planNextMove(planner)
 		default:
 			return
@@ -164,7 +171,7 @@ func (c *Core) planQueuedLog(planner *placement.Planner) topology.Change {
 	}
 	_, isActive := p.activeMoves[log]
 	if kind := step.Change.Kind; !isActive && (kind == topology.KindAddStandby || kind == topology.KindRequestSwitchover) {
-		if len(p.activeMoves) >= maxActiveMoves {
+		if c.countFreeMoves() <= 0 {
 			p.throttled[log] = true
 			return topology.Change{}
 		}

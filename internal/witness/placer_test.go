@@ -152,7 +152,7 @@ func TestNextLeaderContinuesTheRemovalOfANode(t *testing.T) {
 	for _, count := range c.countMembers(isJoiningMember) {
 		joinCount += count
 	}
-	require.Equal(t, "the count of moves in progress", joinCount, maxActiveMoves)
+	require.Equal(t, "the count of moves in progress", joinCount, 2*activeMovesPerStep)
 	require.Equal(t, "the replicas that remain meanwhile", c.countMembers(isAnyMember)["main-4"], 160)
 
 	c.killHost(c.findLeader())
