@@ -201,6 +201,24 @@ func (c *Core) planNextMove(planner *placement.Planner) topology.Change {
 	return change
 }
 
+// checkOtherLogs refuses change, which gave next, if it takes a node from a log that cannot do without it.
+// The intent cannot be withdrawn, so a removal that can never end must not start.
+func (c *Core) checkOtherLogs(next *topology.View, change *topology.Change) error {
+	if change.Log != ids.DefaultLog || change.Kind != topology.KindRemoveStandby && change.Kind != topology.KindSetMember {
+		return nil
+	}
+	eligibleCount := next.CountEligibleNodes()
+	if eligibleCount >= c.getCluster().CountEligibleNodes() {
+		return nil
+	}
+	for _, log := range slices.Sorted(maps.Keys(c.replica.Logs))[1:] {
+		if err := c.replica.findConfiguration(log).CheckNodeMayGo(change.Name, eligibleCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // finishDrain lets one leaving node go that no other log names. Its intent is a cluster epoch, so no change
 // that is in flight can add it to a log. Only the adoption of a lost epoch can.
 func (c *Core) finishDrain() {

@@ -92,7 +92,8 @@ func (c *placerCluster) addMainNode(name string) {
 
 func newCreationInMain(index, replicaCount int) Request {
 	return Request{Change: topology.Change{
-		Kind: topology.KindCreateLog, Name: fmt.Sprint("log-", index), Placement: topology.Placement{Replicas: map[string]int{"main": replicaCount}},
+		Kind: topology.KindCreateLog, Name: fmt.Sprint("log-", index),
+		Placement: topology.Placement{Replicas: map[string]int{"main": replicaCount}},
 	}}
 }
 
@@ -128,7 +129,8 @@ func isJoiningMember(_ *topology.View, member topology.Member) bool {
 
 func requireEvenCounts(t *testing.T, counts map[string]int, expectedNodeCount, maxDifference int) {
 	t.Helper()
-	if values := slices.Collect(maps.Values(counts)); len(values) != expectedNodeCount || slices.Max(values)-slices.Min(values) > maxDifference {
+	values := slices.Collect(maps.Values(counts))
+	if len(values) != expectedNodeCount || slices.Max(values)-slices.Min(values) > maxDifference {
 		t.Fatalf("the counts are %v, expected %d that differ by at most %d", counts, expectedNodeCount, maxDifference)
 	}
 }
@@ -200,7 +202,25 @@ func TestLogThatIsCreatedDuringARemovalKeepsNoReplicaThere(t *testing.T) {
 		c.commitChange(topology.Change{Kind: topology.KindRemoveStandby, Name: "west-1"})
 		c.waitForRemoval("west-1")
 		c.runFor(time.Second)
-		require.Equal(t, "whether the log exists, and its replicas on west-1", []any{isCreated, c.countMembers(isAnyMember)["west-1"]}, []any{true, 0})
+		require.Equal(t, "whether the log exists, and its replicas on west-1",
+			[]any{isCreated, c.countMembers(isAnyMember)["west-1"]}, []any{true, 0})
+	}
+}
+
+func TestNodeThatAnotherLogNeedsCannotGo(t *testing.T) {
+	for syncStandbys, expected := range map[string]string{"4": "sync_standbys = 4 of log orders need 5", "0": "no synchronous standby"} {
+		c := newPlacerCluster(t, 1)
+		c.commitChange(topology.Change{
+			Kind: topology.KindCreateLog, Name: "orders", Placement: topology.Placement{HomeSite: "west"},
+			Settings: []topology.Setting{{Key: "sync_standbys", Value: syncStandbys}},
+		})
+		for _, change := range []topology.Change{
+			{Kind: topology.KindRemoveStandby, Name: "west-1"},
+			{Kind: topology.KindSetMember, Name: "west-1", Key: "sync_eligible", Value: "false"},
+		} {
+			_, err := c.submitRequest("w3", Request{Change: change})
+			require.ErrorContains(t, err, expected)
+		}
 	}
 }
 

@@ -111,6 +111,9 @@ func (c *Core) applyChange(current *topology.View, change *topology.Change) (nex
 	} else {
 		next, err = topology.Apply(current, *change)
 	}
+	if err == nil {
+		err = c.checkOtherLogs(next, change)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -77,7 +77,9 @@ func TestLastCopyHoldsARemovalUntilItsLossIsAllowed(t *testing.T) {
 	require.NoError(t, findReadProblem(cluster.NewContext(), cluster.NewClient(), "orders", keeper, historyRecordCount))
 
 	cluster.MustRun("", "standby", "remove", keeper, "--allow-history-loss", "--yes", "--wait")
-	status := cluster.ForLog("orders").AwaitStatus("the replica has left", func(status *admin.Status) bool { return status.FindMember(keeper) == nil })
+	status := cluster.ForLog("orders").AwaitStatus("the replica has left", func(status *admin.Status) bool {
+		return status.FindMember(keeper) == nil
+	})
 	require.Equal(t, "the count of recorded losses", len(status.Configuration.Losses), 1)
 	require.Equal(t, "the first lost offset", status.Configuration.GetLostRanges().GetFirst().Offset, 0)
 }

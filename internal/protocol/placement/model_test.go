@@ -71,7 +71,8 @@ func (m *model) tryCreateLog(replicas, homeSite string, settings ...topology.Set
 	m.requireNoError(err)
 	request.HomeSite = homeSite
 	change, err := m.newPlanner().Place(&m.defaultView.Configuration, topology.Change{
-		Kind: topology.KindCreateLog, Log: ids.NewLogID(m.random), Name: fmt.Sprintf("log-%d", len(m.logs)), Placement: request, Settings: settings,
+		Kind: topology.KindCreateLog, Log: ids.NewLogID(m.random), Name: fmt.Sprintf("log-%d", len(m.logs)),
+		Placement: request, Settings: settings,
 	})
 	if err != nil {
 		return err

@@ -125,7 +125,8 @@ func TestAddedNodeServesOnlyTheLogsThatNeedIt(t *testing.T) {
 	m.addNode("main-5")
 	m.runSteps()
 	m.requireSettled()
-	require.Equal(t, "the sites", []string{formatSites(m.logs[0]), formatSites(m.logs[1]), formatSites(m.logs[2])}, []string{"main=5", "main=4", "main=3"})
+	require.Equal(t, "the sites", []string{formatSites(m.logs[0]), formatSites(m.logs[1]), formatSites(m.logs[2])},
+		[]string{"main=5", "main=4", "main=3"})
 	require.Equal(t, "the changes", m.changeCounts, map[topology.Kind]int{topology.KindAddStandby: 3, topology.KindFinishJoin: 3})
 }
 
@@ -137,7 +138,8 @@ func TestRemovalMovesOnlyTheReplicasOfThatNode(t *testing.T) {
 	m.runSteps()
 	m.requireSettled()
 	require.Equal(t, "the additions, removals, switchovers and remaining replicas",
-		[]int{m.changeCounts[topology.KindAddStandby], m.changeCounts[topology.KindRemoveStandby], m.changeCounts[topology.KindSwitchover], m.countByNode(isReplica)["main-3"]},
+		[]int{m.changeCounts[topology.KindAddStandby], m.changeCounts[topology.KindRemoveStandby],
+			m.changeCounts[topology.KindSwitchover], m.countByNode(isReplica)["main-3"]},
 		[]int{replicaCount, replicaCount, primaryCount, 0})
 	m.requireEven(m.countByNode(isReplica), "main", 4)
 }
@@ -171,7 +173,8 @@ func TestUnreachableReplicaIsDroppedFirst(t *testing.T) {
 	m, name := newModelWithLeavingStandby(t, "", "")
 	delete(m.hosts, name)
 	m.takeStep(0)
-	require.Equal(t, "the count of members, and whether it retires", []any{len(m.logs[0].Members), m.logs[0].FindMemberByName(name).Retiring}, []any{4, true})
+	require.Equal(t, "the count of members, and whether it retires",
+		[]any{len(m.logs[0].Members), m.logs[0].FindMemberByName(name).Retiring}, []any{4, true})
 	m.runSteps()
 	m.requireSettled()
 	require.Equal(t, "the sites", formatSites(m.logs[0]), "main=4")
@@ -225,7 +228,8 @@ func TestNewHomeSiteGetsThePrimary(t *testing.T) {
 	require.NoError(t, m.tryChangeLog(0, topology.Change{Kind: topology.KindSetPlacement, Placement: topology.Placement{HomeSite: "east"}}))
 	m.runSteps()
 	m.requireSettled()
-	require.Equal(t, "the sites, and the primary's", []string{formatSites(m.logs[0]), m.logs[0].ListMembersInOrder()[0].Site}, []string{"east=4,main=1", "east"})
+	require.Equal(t, "the sites, and the primary's",
+		[]string{formatSites(m.logs[0]), m.logs[0].ListMembersInOrder()[0].Site}, []string{"east=4,main=1", "east"})
 	require.Equal(t, "the count of switchovers", m.changeCounts[topology.KindSwitchover], 1)
 }
 
@@ -274,7 +278,8 @@ func TestRandomChangesSettle(t *testing.T) {
 		for count := range 30 {
 			name := rapid.SampledFrom(m.defaultView.Nodes).Draw(t, "node").Name
 			index := rapid.IntRange(0, len(m.logs)-1).Draw(t, "log")
-			request, _ := topology.ParseReplicas(rapid.SampledFrom([]string{"", "all", "main=3", "main=4,east=1", "main=1,east=2", "east=2,west=2"}).Draw(t, "replicas"))
+			requests := []string{"", "all", "main=3", "main=4,east=1", "main=1,east=2", "east=2,west=2"}
+			request, _ := topology.ParseReplicas(rapid.SampledFrom(requests).Draw(t, "replicas"))
 			request.HomeSite = rapid.SampledFrom(append(sites, "", "", "")).Draw(t, "homeSite")
 			var err error
 			switch rapid.IntRange(0, 7).Draw(t, "action") {

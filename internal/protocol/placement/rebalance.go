@@ -123,7 +123,8 @@ func (r *rebalance) moveReplica(configuration *topology.Configuration, weights *
 			continue
 		}
 		for _, node := range r.sites[member.Site] {
-			isFit := (node.SyncEligible || !member.SyncEligible) && weights.isNarrowed(member.Site, member.Name, node.Name, weight, tolerance, isStrict)
+			isFit := (node.SyncEligible || !member.SyncEligible) &&
+				weights.isNarrowed(member.Site, member.Name, node.Name, weight, tolerance, isStrict)
 			isBetter := best.To == "" || source-weights.byNode[node.Name] > weights.byNode[best.From]-weights.byNode[best.To]
 			if isFit && isBetter && configuration.FindMemberByName(node.Name) == nil {
 				best = Move{Log: configuration.Log, LogName: configuration.Name, From: member.Name, To: node.Name}

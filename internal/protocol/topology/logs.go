@@ -163,7 +163,8 @@ func deleteLog(c *Configuration, _ Change) error {
 	case c.Log == ids.DefaultLog:
 		return Refuse("the log `default` cannot be deleted")
 	case c.Database != nil:
-		return Refuse("log %s receives the WAL of a database, whose commits wait for it; first run `epochlog postgres detach --log %[1]s`", c.Name)
+		return Refuse("log %s receives the WAL of a database, whose commits wait for it; "+
+			"first run `epochlog postgres detach --log %[1]s`", c.Name)
 	}
 	c.IsDeleted, c.SwitchoverTarget = true, 0
 	return nil

@@ -108,7 +108,8 @@ func TestBadCreationIsRefusedWithItsCause(t *testing.T) {
 func TestNewLogTakesOnlyThePolicyOfTheDefaultLog(t *testing.T) {
 	cluster := newRunningConfiguration(t)
 	cluster.Policy.Archive.URL, cluster.Archive.ID = "s3://bucket", "archive"
-	cluster.LogKind, cluster.TrimOffset, cluster.Database, cluster.Members[0].History = LogKindPostgres, 5, &Database{}, &HistoryWindow{Bytes: 1}
+	cluster.LogKind, cluster.TrimOffset, cluster.Database = LogKindPostgres, 5, &Database{}
+	cluster.Members[0].History = &HistoryWindow{Bytes: 1}
 	change := newTestCreation()
 	change.Settings = []Setting{{"history_age", "1h"}}
 	created, err := CreateLog(&cluster.Cluster, &cluster.Configuration, change)
@@ -144,7 +145,8 @@ func TestLogWithoutAKnownPrimaryProcessAwaitsAnAppointment(t *testing.T) {
 	change.Replicas[0].Boot = ""
 	created, err := createTestLog(t, change)
 	require.NoError(t, err)
-	require.Equal(t, "the term and a standby", []any{created.Term, created.CommitSet[1]}, []any{ids.Term(0), Process{Member: 2, Disk: ids.AnyDisk}})
+	require.Equal(t, "the term and a standby",
+		[]any{created.Term, created.CommitSet[1]}, []any{ids.Term(0), Process{Member: 2, Disk: ids.AnyDisk}})
 }
 
 func TestRepeatedCreationMustAskForTheSameLog(t *testing.T) {
@@ -187,15 +189,24 @@ func TestSyncEligibilityBelongsToTheNode(t *testing.T) {
 	require.Equal(t, "sync_eligible", applyChanges(t, created, change).FindMemberByName("east-1").SyncEligible, false)
 }
 
+func TestSyncStandbysCannotCountOnALeavingNode(t *testing.T) {
+	created, change := newTestLog(t), Change{Kind: KindSetPolicy, Log: 7, Key: "sync_standbys", Value: "3"}
+	applyChanges(t, created, change)
+	created.Cluster = applyChanges(t, newRunningConfiguration(t), Change{Kind: KindRemoveStandby, Name: "east-1", HasOtherLogs: true}).Cluster
+	requireRefusal(t, created, change, "and there are 3")
+}
+
 func TestNodeStaysUntilItHasDrained(t *testing.T) {
 	running := newRunningConfiguration(t)
 	leaving := applyChanges(t, running, Change{Kind: KindRemoveStandby, Name: "west-1", HasOtherLogs: true})
-	require.Equal(t, "whether the intent is a cluster epoch", leaving.FindNode("west-1").IsLeaving && leaving.ClusterEpoch > running.ClusterEpoch, true)
+	require.Equal(t, "whether the intent is a cluster epoch",
+		leaving.FindNode("west-1").IsLeaving && leaving.ClusterEpoch > running.ClusterEpoch, true)
 	requireRefusal(t, NewView(&leaving.Cluster, &newTestLog(t).Configuration),
 		Change{Kind: KindAddStandby, Log: 7, Member: Member{Name: "west-1"}}, "is being removed from the cluster")
 
 	requireRefusal(t, leaving, Change{Kind: KindFinishRemoval, Name: "west-1"}, "is not a retiring member")
-	drained := applyChanges(t, leaving, Change{Kind: KindSetCommitSet, CommitSet: leaving.CommitSet}, Change{Kind: KindFinishDrain, Name: "west-1"})
+	drained := applyChanges(t, leaving, Change{Kind: KindSetCommitSet, CommitSet: leaving.CommitSet},
+		Change{Kind: KindFinishDrain, Name: "west-1"})
 	require.Equal(t, "the cluster after the drain", drained.Cluster, leaving.Cluster)
 	require.Equal(t, "the node", applyChanges(t, drained, Change{Kind: KindFinishRemoval, Name: "west-1"}).FindNode("west-1"), nil)
 }

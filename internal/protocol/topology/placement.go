@@ -103,6 +103,29 @@ func (c *Cluster) CountNodesBySite() map[string]SiteCapacity {
 	return sites
 }
 
+// CountEligibleNodes counts the sync_eligible nodes that are not leaving.
+func (c *Cluster) CountEligibleNodes() (count int) {
+	for _, capacity := range c.CountNodesBySite() {
+		count += capacity.EligibleCount
+	}
+	return count
+}
+
+// CheckNodeMayGo refuses to let the node name leave, or lose its sync_eligible, if no move could take it out of the
+// log's commit set. eligibleCount is the CountEligibleNodes that remains.
+func (c *Configuration) CheckNodeMayGo(name string, eligibleCount int) error {
+	switch syncStandbys := c.Policy.SyncStandbys; {
+	case eligibleCount <= syncStandbys:
+		return Refuse("without %s, %d sync_eligible data nodes would remain, but the primary and sync_standbys = %d of log %s need %d; "+
+			"add a standby, or run `epochlog policy set --log %[4]s sync_standbys COUNT` first",
+			name, eligibleCount, syncStandbys, c.Name, syncStandbys+1)
+	case syncStandbys == 0 && c.getMemberName(c.Primary().Member) == name:
+		return Refuse("%s is the primary of log %s, which has no synchronous standby to hand over to; "+
+			"run `epochlog policy set --log %[2]s sync_standbys 1` first", name, c.Name)
+	}
+	return nil
+}
+
 // validate refuses a placement that the nodes of cluster cannot meet, or under which a log with policy cannot save a write.
 func (p Placement) validate(cluster *Cluster, policy Policy) error {
 	if p.IsAll && len(p.Replicas) > 0 {

@@ -74,7 +74,7 @@ func ParseHistoryWindow(text string) (HistoryWindow, error) {
 
 func setPolicy(c *View, change Change) error {
 	if change.Key != failureTimeoutKey {
-		return setLogPolicy(&c.Configuration, change)
+		return setLogPolicy(c, change)
 	}
 	timeout, err := units.ParseDuration(change.Value)
 	switch {
@@ -96,7 +96,7 @@ func isSameSetting(left, right string) bool {
 	return left == right || strings.HasPrefix(left, "history_") && strings.HasPrefix(right, "history_")
 }
 
-func setLogPolicy(c *Configuration, change Change) error {
+func setLogPolicy(c *View, change Change) error {
 	if change.Key == "archive_url" {
 		return c.requestArchiveURL(change)
 	}
@@ -116,7 +116,8 @@ func setLogPolicy(c *Configuration, change Change) error {
 	if c.Policy == previous {
 		return ErrAlreadyDone
 	}
-	if count := c.countCommitSetCandidates(); c.Policy.SyncStandbys > previous.SyncStandbys && count <= c.Policy.SyncStandbys {
+	count := min(c.countCommitSetCandidates(), c.CountEligibleNodes()) // A replica on a leaving node may not be retiring yet.
+	if c.Policy.SyncStandbys > previous.SyncStandbys && count <= c.Policy.SyncStandbys {
 		return Refuse("the primary and sync_standbys = %d need %d active sync_eligible data nodes, and there are %d", c.Policy.SyncStandbys, c.Policy.SyncStandbys+1, count)
 	}
 	if c.Policy.SyncStandbys == 0 && previous.SyncStandbys > 0 && c.FindMember(c.Primary().Member).Retiring {
