@@ -153,6 +153,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A backup without its empty directories passed the trim, and did not restore](bugs/bug-backup-without-empty-directories.md)
 - [The first baseline hid a damaged last copy](bugs/bug-baseline-hides-damage.md)
 - [One batch made a segment of 27 times segment_bytes](bugs/bug-batch-exceeds-small-segment.md)
+- [A removal that needed an operator looked like one in progress](bugs/bug-blocked-removal-looks-like-progress.md)
 - [Busy machines cause a needless swap (open)](bugs/bug-busy-machines-cause-a-swap.md)
 - [A canceled append spread the refusal of an oversized one](bugs/bug-cancellation-spreads-refusal.md)
 - [`cert list` omitted certificates, and did not mark revoked ones](bugs/bug-certificate-list-is-incomplete.md)
@@ -207,6 +208,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`verify` missed the hole after an ancestor's objects](bugs/bug-expiry-after-an-ancestor.md)
 - [Expired objects were taken for lost, and lost ones for expired](bugs/bug-expiry-and-loss-confused.md)
 - [`check` ignored the expiry of a certificate's issuers](bugs/bug-expiry-ignores-issuers.md)
+- [A healthy primary was deposed for a creation that had failed once](bugs/bug-failed-creation-deposes-primary.md)
 - [A store that refused writes hid a deleted object](bugs/bug-failing-writes-hide-deleted-object.md)
 - [A failover of the log voided a fence without `--dsn`](bugs/bug-failover-voids-fence.md)
 - [The fence's own check cleared exceptions, or stored a false one](bugs/bug-fence-clears-exceptions.md)

@@ -85,7 +85,8 @@ func (s *logSimulation) checkConfiguration(holder *process, actual *topology.Vie
 		s.fail(checkEpochs, "%s holds a second configuration for epoch %d:\n%s\nexpected\n%s", holder.boot, actual.Epoch, encoded, expected)
 	}
 	expected := &s.defaultLog.getConfiguration(ids.Epoch(actual.ClusterEpoch)).Cluster
-	if s.id != ids.DefaultLog && !actual.Equal(expected) && !bytes.Equal(encodeJSON(&actual.Cluster), encodeJSON(expected)) {
+	isKnown := actual.ClusterEpoch != 0 // A host may have lost the record that comes with the default log.
+	if s.id != ids.DefaultLog && isKnown && !actual.Equal(expected) && !bytes.Equal(encodeJSON(&actual.Cluster), encodeJSON(expected)) {
 		s.fail(checkEpochs, "%s holds a second record for cluster epoch %d: %+v", holder.boot, actual.ClusterEpoch, actual.Cluster)
 	}
 	s.checkedConfigurations[actual] = true

@@ -103,7 +103,8 @@ func (n *nodeShell) limitKnownHolds() {
 // isProtectedSince reports whether a member has been active, with an intact disk, since an epoch.
 func (s *logSimulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
 	if slices.ContainsFunc(s.listEpochsFrom(since), func(e *epoch) bool {
-		return !isActive(e.configuration.FindMember(id)) || e.change.Kind == topology.KindAllowDataLoss || e.change.Kind == topology.KindTrustDisks
+		isForced := e.configuration.ForcedTerm == ids.Term(e.configuration.Epoch) // An override of the witnesses forces the next epoch.
+		return !isActive(e.configuration.FindMember(id)) || e.change.Kind.IsOverride() || isForced
 	}) {
 		return false
 	}

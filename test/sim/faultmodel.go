@@ -59,7 +59,7 @@ func (s *logSimulation) mayDestroyReplica(faultTarget *host) bool {
 }
 
 func (s *logSimulation) isDiskIntact(h *host) bool {
-	return !s.getReplica(h).hasFlippedBit() && !s.getDisk(h).hasRegressed && s.getDisk(h).durable.hasPrefix(s.getNewestTimeline().getTip())
+	return !h.isDestroyed && !s.getReplica(h).hasFlippedBit() && !s.getDisk(h).hasRegressed && s.getDisk(h).durable.hasPrefix(s.getNewestTimeline().getTip())
 }
 
 // mayDestroyWitnessData leaves a majority of the voters with intact disks. It does not protect a removed witness.

@@ -86,6 +86,20 @@ func TestLogWhoseFilesFailStopsNoOtherAndDoesNotResumeItsTerm(t *testing.T) {
 	})
 }
 
+func TestPrimaryWhoseCreationFailedOnceIsNotDeposedLater(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		c.commitChange(topology.Change{Kind: topology.KindPauseFailover, Until: startTime.Add(time.Hour)})
+		lab := c.createNamedLog("lab", "auto")
+		lab.n1.process.failingOperation, lab.n1.process.failingLog = vfs.OperationRename, lab.logSimulation
+		lab.waitForWrites()
+		c.require(lab.n1.process.logsWithIOError[lab.id], "the creation has not failed")
+		c.runFor(time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindPauseFailover})
+		c.runFor(3 * time.Second)
+		lab.requireTerm(1)
+	})
+}
+
 func TestDamagedLogStopsNoOther(t *testing.T) {
 	runScenario(t, func(p *parameters) { keepHistory(p); p.scrubInterval = 200 * time.Millisecond }, func(c *scenario) {
 		lab := c.startNamedLog("lab", "all")

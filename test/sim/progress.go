@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
@@ -118,6 +119,10 @@ func (s *logSimulation) superviseLog() {
 	if s.now > s.faultsEndAt+10*time.Second { // A repair from a peer comes first.
 		s.confirmUnsavedDamage(func(h *host) bool { return s.getReplica(h).hasFlippedBit() })
 	}
+	if s.id != ids.DefaultLog {
+		s.abandonEpochs(s.drawRunningWitness())
+		s.handOverWindows(s.drawRunningWitness())
+	}
 	s.releaseArchiveHold()
 	for _, h := range s.listMemberHosts(newest) {
 		if n := s.getNode(h); n != nil && n.isReadable && len(s.ledger.lost) > 0 && s.getReplica(h).hasFlippedBit() {
@@ -155,6 +160,43 @@ func (s *logSimulation) repeatOverride(target *host) {
 		s.submitChange(target, topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: s.getNewest().Epoch})
 	case strings.Contains(status.WaitingFor, waitingForLongerLog):
 		s.submitChange(target, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: s.getNewest().Epoch})
+	}
+}
+
+// handOverWindows follows the advice for a retiring replica whose window no other replica keeps.
+func (s *logSimulation) handOverWindows(target *host) {
+	newest := s.getNewest()
+	successors := selectElements(newest.Members, func(member topology.Member) bool { return member.CanEnterCommitSet() })
+	for _, member := range newest.Members {
+		if member.AwaitsGuard && !member.MayLoseHistory && !newest.HasWindowSuccessor(&member) && len(successors) > 0 {
+			s.count("window of a retiring replica needed a successor")
+			change := topology.Change{Kind: topology.KindSetMember, Name: successors[0].Name, Key: "history", Value: formatWindow(*member.History)}
+			s.submitChange(target, s.attachCopies(change))
+		}
+	}
+}
+
+func formatWindow(window topology.HistoryWindow) string {
+	switch {
+	case window.Bytes > 0:
+		return fmt.Sprint(window.Bytes, "B")
+	case window.Age > 0:
+		return window.Age.String()
+	default:
+		return "until_trim"
+	}
+}
+
+// abandonEpochs is for a destroyed node that has not reported since an operator overrode the witnesses.
+// No epoch was in fact lost, so no record may be.
+func (s *logSimulation) abandonEpochs(target *host) {
+	isAnyDestroyed := slices.ContainsFunc(s.listMemberHosts(s.getCluster()), func(h *host) bool { return h.isDestroyed })
+	wasOverridden := s.hasLostVoterMajority || slices.ContainsFunc(s.defaultLog.epochs, func(e *epoch) bool { return e.change.Kind.IsRecovery() })
+	if !isAnyDestroyed || !wasOverridden {
+		return
+	}
+	if status := s.getWitnessStatus(target); status.Halted && strings.HasSuffix(status.Command, "--allow-data-loss") {
+		s.defaultLog.submitChange(target, topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: s.getCluster().Epoch})
 	}
 }
 
@@ -198,7 +240,8 @@ func (s *logSimulation) replaceMembers(target *host) {
 	}
 	if s.id != ids.DefaultLog { // The witnesses add replicas, if the cluster has the nodes.
 		candidateCount = len(selectElements(s.getCluster().Nodes, func(node topology.Node) bool {
-			return node.SyncEligible && !node.IsLeaving && !s.hostsByAddress[node.Address].isDestroyed
+			member := newest.FindMemberByName(node.Name)
+			return node.SyncEligible && !node.IsLeaving && (member == nil || !member.Retiring) && !s.hostsByAddress[node.Address].isDestroyed
 		}))
 	}
 	if isReplacing && candidateCount <= max(1, newest.Policy.SyncStandbys) {
@@ -345,6 +388,13 @@ func (n *nodeShell) verifyDisk(sharedStart ids.Position) string {
 
 func (s *logSimulation) traceStatus() {
 	s.trace(nil, "configuration: %s", s.epochs[len(s.epochs)-1].encoded)
+	hosts := placement.Hosts{}
+	for _, h := range selectElements(s.listMemberHosts(s.getCluster()), (*host).isRunning) {
+		hosts[h.Name] = placement.Host{}
+	}
+	if step := placement.NewPlanner(&s.getCluster().Cluster, hosts, placement.NewLoad()).PlanLog(&s.getNewest().Configuration); !step.IsSettled() {
+		s.trace(nil, "placement: next change %q, waiting for %q", step.Change.Kind, step.WaitingFor)
+	}
 	for _, h := range s.hosts {
 		if n := s.getNode(h); n != nil {
 			status := n.getStatus()

@@ -344,3 +344,21 @@ func checkSettledLogs(t *rapid.T, m *model) {
 		}
 	}
 }
+
+func TestRetiringMemberThatCannotLeaveTheCommitSetBlocksItsLog(t *testing.T) {
+	for expected, prepare := range map[string]func(m *model, name string){
+		"--allow-history-loss": func(m *model, name string) {
+			require.NoError(t, m.tryChangeLog(0, topology.Change{Kind: topology.KindSetMember, Name: name, Key: "history", Value: "7d"}))
+		},
+		"add or start a standby": func(m *model, _ string) { delete(m.hosts, m.logs[0].ListMembersInOrder()[3].Name) },
+	} {
+		m := newModel(t, "main=4")
+		m.createLogs(1, "all", "")
+		name := m.logs[0].ListMembersInOrder()[1].Name
+		require.NoError(t, m.tryChangeLog(0, topology.Change{Kind: topology.KindRemoveStandby, Name: name}))
+		prepare(m, name)
+		if step := m.newPlanner().PlanLog(m.logs[0]); !step.IsBlocked || !strings.Contains(step.WaitingFor, expected) {
+			t.Errorf("the step waits for %q, expected a blocked one with %q", step.WaitingFor, expected)
+		}
+	}
+}

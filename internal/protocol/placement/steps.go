@@ -277,17 +277,27 @@ func (l *logPlanner) findPendingSuccessor(leaving *topology.Member) *topology.Me
 	return nil
 }
 
+// hasSpareMember reports whether a member outside the commit set can enter it, now or once it has joined.
+func (l *logPlanner) hasSpareMember() bool {
+	return slices.ContainsFunc(l.view.Members, func(member topology.Member) bool {
+		return !l.view.IsInCommitSet(member.ID) && !member.MustLeaveCommitSet() && l.hosts.isReachable(member.Name)
+	})
+}
+
 // awaitRemovals names the guard that can hold a retiring member. Only the primary knows whether it does.
 func (l *logPlanner) awaitRemovals() {
 	const permission = "to give that log up, run `epochlog standby remove %[1]s --log %[2]s --allow-history-loss`"
 	for _, member := range l.view.Members {
 		switch {
 		case !member.Retiring || l.step.IsBlocked:
-		case l.view.IsInCommitSet(member.ID):
-			l.recordWait(false, "%s to leave the commit set", member.Name)
 		case member.AwaitsGuard && !member.MayLoseHistory && !l.view.HasWindowSuccessor(&member):
 			l.recordWait(true, "%s has a history window that no other replica keeps; give it to one with "+
 				"`epochlog standby set NODE history WINDOW --log %[2]s`; "+permission, member.Name, l.view.Name)
+		case l.view.IsInCommitSet(member.ID) && !l.hasSpareMember():
+			l.recordWait(true, "no reachable sync_eligible replica can replace %s in the commit set; add or start a standby, "+
+				"or lower sync_standbys", member.Name)
+		case l.view.IsInCommitSet(member.ID):
+			l.recordWait(false, "%s to leave the commit set", member.Name)
 		case !l.hosts.isReachable(member.Name) && !member.MayLoseHistory:
 			l.recordWait(false, "the primary to confirm that unreachable %s has no last copy; if it has one, start it, or "+permission,
 				member.Name, l.view.Name)
