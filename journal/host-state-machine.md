@@ -57,6 +57,9 @@ and 22,600, 10,000 and 21,200 after. That is too noisy to show a difference of a
 Sixteen mutations of the rules were tried. The tests missed three at first: an acknowledgement and a deletion by an unconfirmed host, and a ring that did not keep
 the pages of a log that failed to open. Each has a test now.
 
+**What failed.** A failed opening first used up no incarnation. The simulator found a new log whose first primary was reported as stopped, opened on the second attempt,
+and led the term for which the witnesses had already found it gone. They deposed it for no fault.
+
 ## What remains
 
 - The ticker, the scrub and the store's maintenance scan all replicas.

@@ -53,7 +53,7 @@ type slot struct {
 }
 
 type lifecycleState struct {
-	// incarnations counts the openings of each log. It outlasts a deletion, since the log may return.
+	// incarnations counts the attempts to open each log. It outlasts a deletion, since the log may return.
 	incarnations map[ids.LogID]ids.Incarnation
 	// queue holds the slots that wait for a job, and failed those whose failure is set.
 	queue, failed []*slot
@@ -152,6 +152,7 @@ func (c *Core) finishOpening(now time.Time, s *slot, stored StoredLog) {
 		return
 	}
 	if stored.Err != nil {
+		c.incarnations[s.log]++ // The log's creation may name this one, which the witnesses now hear has ended.
 		c.recordFailure(now, s, stored.Err)
 		return
 	}

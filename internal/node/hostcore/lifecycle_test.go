@@ -122,6 +122,20 @@ func TestHaltStopsOneReplicaUntilItOpensAsAnotherProcess(t *testing.T) {
 	require.Equal(t, "unfit logs while the record names the first", f.probe().UnfitLogs, []ids.LogID{testLog})
 }
 
+// The witnesses take the report of a stopped replica as proof that the appointed process has ended.
+func TestFirstPrimaryThatWasReportedAsStoppedNeverLeads(t *testing.T) {
+	f := newFixture(t)
+	record := f.newRecord(testLog)
+	f.memory.SetFault(failLog(testLog))
+	f.pushRecords(record)
+	require.Equal(t, "its report", f.probe(testLog).FindReport(testLog).Report, topology.Report{})
+	f.memory.SetFault(nil)
+	f.runFor(time.Second)
+	f.confirmRecords(record)
+	require.Equal(t, "whether it is a member", f.getReplica(testLog).Node.IsMember(), true)
+	require.Equal(t, "whether it leads", f.getReplica(testLog).Node.GetLocation().IsPrimary, false)
+}
+
 func TestLogThatFailsToOpenIsReportedAndCanBeRemoved(t *testing.T) {
 	f := newFixture(t)
 	f.createLog()
