@@ -30,3 +30,8 @@ A node lists its replicas four times a second, and starts a goroutine for each w
 - The read-ahead socket's address includes the log's name. The other files of `restore-wal` are in the server's `pg_wal`, and the log is checked against that server's system ID.
 - `postgres receive` and `postgres serve` are bound to the log's ID, and exit when it is deleted. `restore-wal` starts anew for each file, so it reads a new log of that name, which lacks the earlier WAL and says so.
 - A standby whose log is unknown keeps serving, as in an outage, and cannot be promoted. Stopping it would let the deletion of a log stop a database.
+
+## Check
+
+The package's other tests were run once against a named log, with a patched fixture. That found one bug: the cursor of a trimmed end lacked the log, so `postgres receive` could not start a named log over.
+The other failures were tests of the metrics and of `--archive`, which concern only `default`, and tests that the patch had missed.

@@ -72,9 +72,7 @@ func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, stat
 		reply := &wire.ReceiverStatus{
 			NodeTime: time.Now(), FirstStoredOffset: view.GetStoredFirst(), MaxRecordBytes: r.GetLocation().MaxRecordBytes,
 		}
-		if reply.SavedOffset = view.Saved.Offset; reply.SavedOffset > 0 {
-			reply.LastTerm = r.disk.Log.GetState().Terms.FindTerm(reply.SavedOffset - 1)
-		}
+		reply.SavedOffset, reply.LastCursor = view.Saved.Offset, r.findCursorBefore(view.Saved.Offset)
 		role := r.role.Load()
 		reply.TermStartTime, reply.TermStartOffset = role.termStartTime, role.termStartOffset
 		reply.InheritedEndTime, reply.InheritedEndOffset = role.inheritedEnd.time, role.inheritedEnd.offset
@@ -84,6 +82,15 @@ func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, stat
 		return reply
 	}
 	return r.receivers.answerReport(ctx, conn, status)
+}
+
+// findCursorBefore returns the cursor of the record before end, or the zero one if there is none.
+func (r *Replica) findCursorBefore(end ids.Offset) wire.Cursor {
+	term, configuration := r.disk.Log.GetState().Terms.FindTerm(end-1), r.GetConfiguration()
+	if end == 0 || term == 0 || configuration == nil {
+		return wire.Cursor{}
+	}
+	return wire.Cursor{Offset: end - 1, Term: term, Cluster: configuration.ClusterID}.InLog(r.GetLogID(), configuration.GetName())
 }
 
 // answerReport stores a report, and returns the reply that wire.ReceiverStatus describes.

@@ -16,4 +16,4 @@ it is checked if it answers, and otherwise must have been pinned, unless it is s
 `--dsn` is usually local, so the addresses come from `listen_addresses`, with the machine's interfaces for a wildcard. The hosts that the receivers list are tried too, which covers a translated address.
 Ignoring the stored pin instead would refuse each second failover that precedes the receiver's first check.
 
-**Tests.** `TestPostgresFenceChecksAPromotedServerBeforeTheLogHasItsTimeline` and `TestPostgresFenceNeedsProofOfTheReplicaOfAnEarlierFence`. They run on one machine, so the interfaces have only a unit test.
+**Tests.** `TestPostgresFenceChecksAPromotedServerBeforeTheLogHasItsTimeline`, `TestPostgresFenceNeedsProofOfTheReplicaOfAnEarlierFence` and `TestPostgresFenceChecksAPromotedServerThatAReceiverLists`. They run on one machine, so the interfaces have only a unit test.

@@ -4,7 +4,7 @@
 
 **Cause.** The cursor of a first append came from the last record that was read, and there was none.
 
-**Fix.** The primary's reply to the receiver's query has its saved offset and the term before it, which the log keeps after a trim. That reply precedes the read that finds the log empty, so an override in between fails the append too.
+**Fix.** The primary's reply to the receiver's query has the cursor of its last saved record, whose term the log keeps after a trim. That reply precedes the read that finds the log empty, so an override in between fails the append too.
 A field in `Bounds` would have served as well, but programs compare that type with `==`.
 
 **Test.** `TestFirstAppendToATrimmedLogDetectsAReplacedEnd`

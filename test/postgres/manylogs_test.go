@@ -228,6 +228,25 @@ func TestPostgresDeletedLogEndsItsProcessesAndItsSuccessorTakesTheSlot(t *testin
 	restored.expectRows("{0,1,2,3,4}")
 }
 
+func TestPostgresNamedLogStartsOver(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.cluster.CreateLogs("orders")
+	primary, orders := f.startNamedDatabase("orders"), f.forLog("orders")
+	orders.cluster.MustRun("", "postgres", "detach", "--yes", "--wait")
+	primary.awaitSynchronousStandbys(0)
+	orders.startOver()
+	receiver := f.startReceiver(primary, "--log", "orders")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	receiver.stop(syscall.SIGTERM)
+	orders.startOver()
+	orders.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress(), "--user", "postgres", "--wait")
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (2)")
+	restored, _ := f.restoreBackup("backup", "restored", "--log", "orders")
+	restored.expectRows("{0,1,2}")
+}
+
 // The removal closes the replica in which the receiver has run, and the new node opens one.
 func TestPostgresReceiverFollowsItsLogToOtherNodes(t *testing.T) {
 	t.Parallel()

@@ -200,6 +200,25 @@ func TestPostgresFenceNeedsProofOfTheReplicaOfAnEarlierFence(t *testing.T) {
 	f.expectStatus(3, "no receiver has checked "+second.getAddress(), "", "postgres", "fence", "--dsn", third.dsn)
 }
 
+// The first fence has no --dsn, so only the receiver's list has the promoted server. That has no free slot, and so never attaches.
+func TestPostgresFenceChecksAPromotedServerThatAReceiverLists(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	f.startStandby(primary, "second", "").stop(syscall.SIGINT)
+	second, third := f.restartStandby("second", "", "max_replication_slots=0"), f.startStandby(primary, "third", "")
+	second.awaitCondition("pg_is_in_recovery()")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	f.cluster.MustRun("", "postgres", "fence")
+	second.execute("SELECT pg_promote()")
+	second.cancelCommit("ALTER ROLE postgres SET synchronous_commit = local")
+	second.execute("INSERT INTO commits VALUES (1)", "ALTER ROLE postgres RESET ALL")
+	f.startReceiver(second)
+	f.awaitCheck(2, "all replication slots are in use")
+	f.expectStatus(3, "on the promoted server "+second.getAddress(), "", "postgres", "fence", "--dsn", third.dsn)
+}
+
 func TestPostgresFenceSeesWhatAReceiverReadDuringAnOutageOfTheLog(t *testing.T) {
 	t.Parallel()
 	for _, exception := range []string{"server", "role:postgres"} {

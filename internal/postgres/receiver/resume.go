@@ -20,17 +20,16 @@ var (
 
 // planStart returns the cursor for a log without WAL: the first byte of the oldest segment that the slot retains.
 //
-// The record before endOffset may be trimmed, so its term comes from primary. That reply must precede the read which
+// The record before endOffset may be trimmed, so its cursor comes from primary. That reply must precede the read which
 // found the log empty: a later one might describe records that an override has put there since.
 func planStart(endOffset client.Offset, primary *wire.ReceiverStatus, source *pgserver.Server) (logview.Cursor, error) {
 	if primary.SavedOffset != endOffset {
-		return logview.Cursor{}, logview.LogError{Err: fmt.Errorf("the log's end has moved from offset %d to %d", primary.SavedOffset, endOffset)}
+		err := fmt.Errorf("the log's end has moved from offset %d to %d", primary.SavedOffset, endOffset)
+		return logview.Cursor{}, logview.LogError{Err: err}
 	}
 	source.UniqueLSN = 0
 	start := lineage.NewCursor(source, source.GetSegmentStart(cmp.Or(source.SlotStart, source.Flushed.LSN)), endOffset)
-	if primary.LastTerm != 0 {
-		start.StartAfter = client.Cursor{Offset: endOffset - 1, Term: primary.LastTerm}
-	}
+	start.StartAfter = primary.LastCursor
 	return start, nil
 }
 

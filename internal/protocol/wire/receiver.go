@@ -103,9 +103,9 @@ type ReceiverStatus struct {
 	NodeTime          time.Time  `json:"node_time,omitzero"`
 	FirstStoredOffset ids.Offset `json:"first_stored_offset,omitempty"`
 	MaxRecordBytes    int64      `json:"max_record_bytes,omitempty"`
-	// SavedOffset is the end of its saved log, and LastTerm the term of the record before that, also if it was trimmed.
+	// SavedOffset is the end of its saved log, and LastCursor identifies the record before that, also if it was trimmed.
 	SavedOffset ids.Offset `json:"saved_offset,omitempty"`
-	LastTerm    ids.Term   `json:"last_term,omitempty"`
+	LastCursor  Cursor     `json:"last_cursor,omitzero"`
 	// TermStartTime is when the node learned of its term, on its clock. Earlier records may have another node's timestamps.
 	TermStartTime time.Time `json:"term_start_time,omitzero"`
 	// TermStartOffset is the saved offset that it knew then.
