@@ -31,7 +31,13 @@ The deltas needed no restore ID after all: hosts and witnesses compare digests o
 With stub nodes and simulated time, empty witnesses got back 10,000 logs of five replicas each in 21 s (`BenchmarkRestoreOfTheMostLogs`).
 Nearly all of that is 417 pages of records from the farthest node, one in each round trip of 40 to 50 ms.
 
+On real processes, `failover --trust-disks` restored 300 logs in 0.7 s (one run, five nodes on three shared cores).
+
+Of 25 mutations of these rules, the first tests caught 17. The other eight each got a test, among them the skip for a node that is no member,
+and the choice of the newest record when the stale one arrives last.
+
 ## Wrong guesses
 
 - The first design made the override for the other logs a second adoption of `default`. Two adoptions in a row hide a lost epoch, so `KindAbandonEpochs` is an ordinary change, which skips.
+- Blocking the removal of a node for as long as epochs may be lost was a deadlock: that state ends only when the silent node is removed. Only a halted log blocks it.
 - A remembered removal of a log that the witnesses do not know seemed to prove a loss. It does not, since they forget old deletions. It counts only once a loss is known.
