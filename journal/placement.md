@@ -50,5 +50,6 @@ A log that has its placement is planned only when it or the cluster's record cha
 - Random changes found a move that never ended: the placement came to need both the new replica and the one that it replaced, so the mark stayed, and a rebalance would have waited for it forever. `cancel_move` clears it.
 - They also found a log that waited forever for a home site whose nodes had all been removed.
 - The simulator found a removal that never ended, because one log had a higher `sync_standbys` than `default`. The witnesses now refuse it, and a log cannot raise that key by counting on a leaving node.
+- It also found two removals that waited for each other: a replica that was retiring needed the one on a dead, leaving node to take its place in the commit set. `cancel_retirement` keeps the first.
 - The steps of one tick all saw the same load, and would choose the same node. The load now counts a step when it is proposed.
 - The first rule skipped the guard at the request if another member had the window, and ended the window at once, as an operator's removal does. If that member then lost its hold, the last copy would leave.

@@ -180,6 +180,18 @@ func TestUnreachableReplicaIsDroppedFirst(t *testing.T) {
 	require.Equal(t, "the sites", formatSites(m.logs[0]), "main=4")
 }
 
+func TestRetiringReplicaStaysIfItsSuccessorLeavesTheCluster(t *testing.T) {
+	m := newModel(t, "main=4")
+	m.createLogs(1, "", "")
+	members := m.logs[0].ListMembersInOrder()
+	require.NoError(t, m.tryChangeLog(0, topology.Change{Kind: topology.KindRemoveStandby, Name: members[1].Name}))
+	delete(m.hosts, members[3].Name)
+	m.removeNode(members[3].Name)
+	m.runSteps()
+	m.requireSettled()
+	require.Equal(t, "the sites", formatSites(m.logs[0]), "main=3")
+}
+
 func TestWindowWithoutASuccessorBlocksTheRemovalUntilItsLossIsAllowed(t *testing.T) {
 	m, name := newModelWithLeavingStandby(t, "all", "7d")
 	m.runSteps()
@@ -282,7 +294,7 @@ func TestRandomChangesSettle(t *testing.T) {
 			request, _ := topology.ParseReplicas(rapid.SampledFrom(requests).Draw(t, "replicas"))
 			request.HomeSite = rapid.SampledFrom(append(sites, "", "", "")).Draw(t, "homeSite")
 			var err error
-			switch rapid.IntRange(0, 7).Draw(t, "action") {
+			switch rapid.IntRange(0, 8).Draw(t, "action") {
 			case 0:
 				err = m.tryCreateLog(request.String(), request.HomeSite)
 			case 1:
@@ -300,6 +312,8 @@ func TestRandomChangesSettle(t *testing.T) {
 			case 5:
 				m.runSteps()
 				m.runRebalance()
+			case 6:
+				err = m.tryChangeLog(index, topology.Change{Kind: topology.KindRemoveStandby, Name: name})
 			default:
 				for range rapid.IntRange(1, 4).Draw(t, "stepCount") {
 					m.takeStep(index)

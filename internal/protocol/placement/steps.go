@@ -41,7 +41,10 @@ func (p *Planner) PlanLog(configuration *topology.Configuration) Step {
 	}
 	l := &logPlanner{Planner: p, view: topology.NewView(p.cluster, configuration)}
 	l.compareMembers()
-	if !l.copyNodeSettings() && !l.cancelMove() && !l.dropUnreachable() && !l.addReplica() && !l.movePrimaryHome() && !l.removeSurplus() {
+	finders := []func() bool{
+		l.copyNodeSettings, l.cancelMove, l.dropUnreachable, l.addReplica, l.cancelRetirement, l.movePrimaryHome, l.removeSurplus,
+	}
+	if !slices.ContainsFunc(finders, func(findChange func() bool) bool { return findChange() }) {
 		l.awaitRemovals()
 	}
 	// Only a primary completes a move, and each epoch would restart the round that appoints one.
@@ -139,6 +142,20 @@ func (l *logPlanner) cancelMove() bool {
 		source := l.view.FindMemberByName(member.Replaces)
 		return source != nil && !source.Retiring && !slices.Contains(l.surplus, source) &&
 			l.propose(topology.Change{Kind: topology.KindCancelMove, Name: member.Name})
+	})
+}
+
+// cancelRetirement keeps a member whose successor in the commit set would have to be on a node that leaves.
+func (l *logPlanner) cancelRetirement() bool {
+	stayingCount := 0
+	for index := range l.view.Members {
+		member := &l.view.Members[index]
+		stayingCount += countFalse(member.MustLeaveCommitSet() || l.isLeaving(member))
+	}
+	return stayingCount <= l.view.Policy.SyncStandbys && slices.ContainsFunc(l.missing, func(node candidate) bool {
+		member := l.view.FindMemberByName(node.Name)
+		return member != nil && node.SyncEligible && l.view.IsInCommitSet(member.ID) &&
+			l.propose(topology.Change{Kind: topology.KindCancelRetirement, Name: node.Name, Reason: "no other node can replace it"})
 	})
 }
 

@@ -95,12 +95,13 @@ var viewRules = map[Kind]rule[View]{
 
 	KindDropHold: {OriginPrimary, dropHold},
 
-	KindFinishRebalance: {OriginWitness, finishRebalance},
-	KindFailover:        {OriginWitness, failOver},
-	KindRecover:         {OriginWitness, appointBestLog},
-	KindAdopt:           {OriginWitness, adoptConfiguration},
-	KindPromoteWitness:  {OriginWitness, promoteWitness},
-	KindReadmitWitness:  {OriginWitness, readmitWitness},
+	KindCancelRetirement: {OriginWitness, cancelRetirement},
+	KindFinishRebalance:  {OriginWitness, finishRebalance},
+	KindFailover:         {OriginWitness, failOver},
+	KindRecover:          {OriginWitness, appointBestLog},
+	KindAdopt:            {OriginWitness, adoptConfiguration},
+	KindPromoteWitness:   {OriginWitness, promoteWitness},
+	KindReadmitWitness:   {OriginWitness, readmitWitness},
 }
 
 func findRule(kind Kind) rule[View] {

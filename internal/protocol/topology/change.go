@@ -118,6 +118,8 @@ const (
 	KindFinishDrain Kind = "finish_drain"
 	// KindCancelMove clears Replaces of member Name, because the placement now needs both members.
 	KindCancelMove Kind = "cancel_move"
+	// KindCancelRetirement keeps the retiring member Name of a commit set, because no other node can replace it there.
+	KindCancelRetirement Kind = "cancel_retirement"
 	// KindFinishRebalance clears Cluster.IsRebalancing.
 	KindFinishRebalance Kind = "finish_rebalance"
 	// KindPromoteWitness gives the learner Witness.ID a vote.

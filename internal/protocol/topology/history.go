@@ -55,6 +55,8 @@ func summarizeChange(previous, current *View, change Change) string {
 		return "finished the rebalance"
 	case KindCancelMove:
 		return fmt.Sprintf("kept both %s and %s", change.Name, previous.FindMemberByName(change.Name).Replaces)
+	case KindCancelRetirement:
+		return "canceled the retirement of " + change.Name
 	case KindFinishDrain:
 		return "no other log has a replica on " + change.Name
 	case KindAddStandby:

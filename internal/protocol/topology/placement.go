@@ -217,6 +217,16 @@ func cancelMove(c *Configuration, change Change) error {
 	return nil
 }
 
+// cancelRetirement never applies to ids.DefaultLog, whose retiring members are the leaving nodes.
+func cancelRetirement(c *View, change Change) error {
+	member, node := c.FindMemberByName(change.Name), c.FindNode(change.Name)
+	if member == nil || !member.Retiring || !c.IsInCommitSet(member.ID) || node == nil || node.IsLeaving {
+		return Refuse("%.80q is not a retiring member of the commit set whose node stays", change.Name)
+	}
+	member.Retiring, member.MayLoseHistory, member.AwaitsGuard = false, false, false
+	return nil
+}
+
 func requestRebalance(c *View, change Change) error {
 	if change.Value != "" && change.Value != CancelRebalance {
 		return Refuse("the value of a rebalance is %.64q; expected none or %s", change.Value, CancelRebalance)
