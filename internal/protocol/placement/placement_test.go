@@ -169,6 +169,18 @@ func TestReachableReplicaLeavesOnlyOnceItsReplacementIsActive(t *testing.T) {
 	m.requireSettled()
 }
 
+func TestReplacementGetsAWindowThatIsSetDuringTheMove(t *testing.T) {
+	for _, history := range []string{"7d", "3GiB", "until_trim"} {
+		m, name := newModelWithLeavingStandby(t, "", "")
+		m.takeStep(0)
+		require.NoError(t, m.tryChangeLog(0, topology.Change{Kind: topology.KindSetMember, Name: name, Key: "history", Value: history}))
+		expected := m.logs[0].FindMemberByName(name).History
+		m.runSteps()
+		m.requireSettled()
+		require.Equal(t, "the new member's window", m.logs[0].Members[3].History, expected)
+	}
+}
+
 func TestUnreachableReplicaIsDroppedFirst(t *testing.T) {
 	m, name := newModelWithLeavingStandby(t, "", "")
 	delete(m.hosts, name)

@@ -42,7 +42,8 @@ func (p *Planner) PlanLog(configuration *topology.Configuration) Step {
 	l := &logPlanner{Planner: p, view: topology.NewView(p.cluster, configuration)}
 	l.compareMembers()
 	finders := []func() bool{
-		l.copyNodeSettings, l.cancelMove, l.dropUnreachable, l.addReplica, l.cancelRetirement, l.movePrimaryHome, l.removeSurplus,
+		l.copyNodeSettings, l.cancelMove, l.copyWindow, l.dropUnreachable, l.addReplica, l.cancelRetirement,
+		l.movePrimaryHome, l.removeSurplus,
 	}
 	if !slices.ContainsFunc(finders, func(findChange func() bool) bool { return findChange() }) {
 		l.awaitRemovals()
@@ -143,6 +144,30 @@ func (l *logPlanner) cancelMove() bool {
 		return source != nil && !source.Retiring && !slices.Contains(l.surplus, source) &&
 			l.propose(topology.Change{Kind: topology.KindCancelMove, Name: member.Name})
 	})
+}
+
+// copyWindow gives a replacement the history window that its source got after the move began.
+func (l *logPlanner) copyWindow() bool {
+	return slices.ContainsFunc(l.view.Members, func(member topology.Member) bool {
+		source := l.view.FindMemberByName(member.Replaces)
+		isDue := source != nil && member.History == nil && !member.Retiring && member.State != topology.StateNeedsResync
+		return isDue && !l.view.HasWindowSuccessor(source) && l.propose(topology.Change{
+			Kind: topology.KindSetMember, Name: member.Name, Key: "history", Value: formatWindow(*source.History),
+			Reason: "it takes over from " + source.Name,
+		})
+	})
+}
+
+// formatWindow is the exact inverse of topology.ParseHistoryWindow.
+func formatWindow(window topology.HistoryWindow) string {
+	switch {
+	case window.UntilTrim:
+		return "until_trim"
+	case window.Age > 0:
+		return window.Age.String()
+	default:
+		return fmt.Sprintf("%dB", window.Bytes)
+	}
 }
 
 // cancelRetirement keeps a member whose successor in the commit set would have to be on a node that leaves.
