@@ -32,6 +32,9 @@ The comparison used to stop after 16 MiB where the slot covered the rest. It now
 
 14876c23 let the slot pass the last commit, and wrote no markers. Its idle database may have nothing but the slot, and the upgrade restarts it. So the slot counts until the log's state has `is_commit_retained`, which the first session stores.
 
-## Not tested
+## Who else waits for the slot
 
-PostgreSQL 17's `synchronized_standby_slots` makes a logical walsender wait for a physical slot. If it lists the receiver's, WAL after the last commit's segment is decoded only after the next commit, and from reading, a shutdown may wait for that.
+PostgreSQL 17's `synchronized_standby_slots` makes a logical walsender wait for a physical slot. With the receiver's slot in that list, the first version hung a shutdown after a segment switch.
+So the limit does not apply while the slot is listed. That admits no copy, since the slot proves nothing either way, but such a server depends on `wal_keep_size`.
+
+Tests and scripts that waited for `flush_lsn` or `restart_lsn` at a segment's end now wait for `write_lsn`.

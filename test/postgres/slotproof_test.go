@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -56,6 +57,24 @@ func TestPostgresSlotRetainsTheLastCommitThroughAShutdown(t *testing.T) {
 		t.Fatalf("the log refused the restarted database: %s", cause)
 	}
 	primary.execute("INSERT INTO commits VALUES (2)")
+}
+
+// The logical walsender waits for the receiver's slot, and the shutdown for that walsender.
+func TestPostgresShutsDownWhileLogicalDecodingAwaitsTheSlot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	if !strings.Contains(f.run("postgres", "--describe-config"), "synchronized_standby_slots") {
+		t.Skip("synchronized_standby_slots needs PostgreSQL 17")
+	}
+	primary, _ := f.startPrimary("wal_level=logical", "synchronized_standby_slots=epochlog")
+	primary.execute("CREATE PUBLICATION changes FOR ALL TABLES",
+		"SELECT pg_create_logical_replication_slot('consumer', 'pgoutput', failover => true)::text")
+	startProcess(t, f.newCommand("pg_recvlogical", "--dbname", primary.dsn, "--slot=consumer", "--start", "--no-loop", "--file=changes",
+		"--option=proto_version=1", "--option=publication_names=changes", "--fsync-interval=1", "--status-interval=1"), syscall.SIGKILL)
+	primary.awaitCondition("active FROM pg_replication_slots WHERE slot_name = 'consumer'")
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_switch_wal()")
+	primary.awaitSavedWAL()
+	primary.stop(syscall.SIGINT)
 }
 
 // The record lists its locks, which makes it longer than the rest of the segment.

@@ -55,6 +55,8 @@ var (
 // Settings are the server's parameters that a reload can change.
 type Settings struct {
 	StandbyNames, SynchronousCommit, WALKeepSize string
+	// AwaitedSlots is synchronized_standby_slots, which PostgreSQL has from version 17 on.
+	AwaitedSlots string
 	// ServerTimeout is wal_sender_timeout, which the receiver applies to the server in turn.
 	ServerTimeout time.Duration
 }
@@ -70,11 +72,24 @@ func (s *Server) ReadSettings(ctx context.Context) (current Settings, err error)
 	if current.WALKeepSize, err = s.showSetting(ctx, "wal_keep_size"); err != nil {
 		return current, err
 	}
+	var majorVersion int
+	if _, _ = fmt.Sscanf(s.Conn.ParameterStatus("server_version"), "%d", &majorVersion); majorVersion >= 17 {
+		if current.AwaitedSlots, err = s.showSetting(ctx, "synchronized_standby_slots"); err != nil {
+			return current, err
+		}
+	}
 	timeout, err := s.showSetting(ctx, "wal_sender_timeout")
 	if current.ServerTimeout = DefaultServerTimeout; err == nil && timeout != "0" {
 		current.ServerTimeout, err = units.ParseDuration(strings.Replace(timeout, "min", "m", 1))
 	}
 	return current, err
+}
+
+// IsSlotAwaited reports whether logical walsenders, and so a shutdown, wait until slot has reached the end of the WAL.
+func (s Settings) IsSlotAwaited(slot string) bool {
+	return slices.ContainsFunc(standbyTokenPattern.FindAllString(s.AwaitedSlots, -1), func(token string) bool {
+		return strings.EqualFold(strings.Trim(token, `"`), slot)
+	})
 }
 
 // CheckSynchronous returns an error unless a COMMIT waits until the standby

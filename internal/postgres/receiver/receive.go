@@ -80,6 +80,8 @@ type receiver struct {
 	asyncSince time.Time
 	// serverTimeout is the time.Duration of the latest settings.
 	serverTimeout atomic.Int64
+	// isSlotAwaited is their pgserver.Settings.IsSlotAwaited.
+	isSlotAwaited atomic.Bool
 }
 
 // Receive streams a database's WAL into the log until ctx ends, and reports a

@@ -42,6 +42,7 @@ func (c *changeRetry) getNextDelay(lsn walformat.LSN) time.Duration {
 // once they have not for AsyncTimeout. No other exception ends the receiver, since all other commits would then wait.
 func (r *receiver) applySettings(current pgserver.Settings) error {
 	r.serverTimeout.Store(int64(current.ServerTimeout))
+	r.isSlotAwaited.Store(current.IsSlotAwaited(r.options.Slot))
 	problem := current.CheckSynchronous(r.options.ApplicationName)
 	switch isAsync := !r.asyncSince.IsZero(); {
 	case problem == nil && isAsync:

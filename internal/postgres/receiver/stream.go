@@ -71,6 +71,8 @@ type stream struct {
 	deadlineByteCount int64
 	// serverTimeout holds the time.Duration for which the server may be silent.
 	serverTimeout *atomic.Int64
+	// isSlotAwaited, while it is true, disables flushLimit, with which the server could not shut down.
+	isSlotAwaited *atomic.Bool
 	// pendingCount is the number of appends without a result.
 	pendingCount atomic.Int64
 	// nextOffset publishes the cursor's offset, before the append that leads to it.
@@ -105,7 +107,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 		Cursor: start, conn: hijacked.Conn, frontend: hijacked.Frontend,
 		pipeline: r.log.NewPipeline(ctx, getSocket(hijacked.Conn), start.StartAfter),
 		reports:  r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel, input: source.Host.Input,
-		shared: shared, markers: markers, scanner: walformat.ChangeScanner{Format: source.Format},
+		shared: shared, markers: markers, scanner: walformat.ChangeScanner{Format: source.Format}, isSlotAwaited: &r.isSlotAwaited,
 	}
 	// The log's state already has the changes that end in these pages.
 	s.scanner.Scan(s.Next.LSN-walformat.LSN(len(s.PrecedingPages)), s.PrecedingPages)
@@ -370,7 +372,9 @@ func (s *stream) sendStatus(requestReply bool) {
 	}
 	s.confirmed = max(s.confirmed, min(s.saved, s.shared.getConfirmationLimit()))
 	flushed := min(s.confirmed, s.flushLimit)
-	if flushed < s.confirmed && s.confirmed == s.awaitedLSN {
+	if flushed < s.confirmed && s.isSlotAwaited.Load() {
+		flushed = s.confirmed
+	} else if flushed < s.confirmed && s.confirmed == s.awaitedLSN {
 		// A walsender stops once all of its WAL is flushed. Without a flushed position it takes the written one, and leaves the slot.
 		flushed, s.awaitedLSN = 0, 0
 	}
