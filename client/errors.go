@@ -44,8 +44,8 @@ var (
 	// ErrUnavailable means that the synchronous set is not met, or that the
 	// node has not confirmed its membership.
 	ErrUnavailable error = wire.NewError(wire.CodeUnavailable, "the node is unavailable")
-	// ErrForbidden means that the certificate's role does not permit the call.
-	ErrForbidden error = wire.NewError(wire.CodeForbidden, "the certificate's role does not permit the request")
+	// ErrForbidden means that the certificate's role or grants do not permit the call.
+	ErrForbidden error = wire.NewError(wire.CodeForbidden, "the certificate's role or grants do not permit the request")
 	// ErrWrongKind means that the log is reserved for PostgreSQL's WAL, or cannot be.
 	ErrWrongKind error = wire.NewError(wire.CodeWrongKind, "the log's kind does not admit this writer")
 	// ErrReleased means that the offset is before the first retained one.

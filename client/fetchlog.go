@@ -96,6 +96,8 @@ func (r errorReply) convertToError(status int) error {
 		return wire.NewError(wire.CodeUnknownLog, "%s", r.Message)
 	case r.Code == wire.CodeLogDeleted.String():
 		return wire.NewError(wire.CodeLogDeleted, "%s", r.Message)
+	case r.Code == wire.CodeNoReplica.String():
+		return wire.NewError(wire.CodeNoReplica, "%s", r.Message)
 	default:
 		return errors.New(r.Message)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -155,6 +156,8 @@ func (c *cluster) lookUpLog(log *boundLog) (isFinal bool, err error) {
 		return true, wire.NewError(wire.CodeUnknownLog, "the cluster has no log named %q; `epochlog log list` shows its logs", log.GetLogName())
 	case errors.Is(search.witnessErr, ErrForbidden):
 		return true, search.witnessErr
+	case search.forbiddenCount > search.absenceCount: // No witness has a quorum, and a node that is behind may lack a grant.
+		return true, search.refusal
 	case 2*search.rejectionCount > search.requestCount:
 		return true, search.rejection
 	}
@@ -177,6 +180,9 @@ type logSearch struct {
 
 	requestCount, rejectionCount int
 	rejection, witnessErr        error
+	// forbiddenCount servers have refused the certificate, the last with refusal. absenceCount have accepted it, and lack the log.
+	forbiddenCount, absenceCount int
+	refusal                      error
 }
 
 type logAnswer struct {
@@ -245,5 +251,10 @@ func (s *logSearch) applyAnswer(answer logAnswer) {
 	}
 	if isRejection(answer.err) {
 		s.rejectionCount, s.rejection = s.rejectionCount+1, fmt.Errorf("%s: %w", answer.server.Name, answer.err)
+	}
+	if isRejection(answer.err) && errors.Is(answer.err, ErrForbidden) {
+		s.forbiddenCount, s.refusal = s.forbiddenCount+1, s.rejection
+	} else if session.HasCode(answer.err, wire.CodeNoReplica) {
+		s.absenceCount++
 	}
 }

@@ -11,7 +11,7 @@ import (
 // A command that is missing from package hint would ignore EPOCHLOG_LOG, and its hints would lack --log.
 func TestEachCommandConcernsALogOrTheCluster(t *testing.T) {
 	clusterCommands := []string{
-		"log", "rebalance", "standby add", "standby remove", "failover pause", "failover resume", "witness", "cert", "context",
+		"log", "rebalance", "standby add", "standby remove", "failover pause", "failover resume", "witness", "cert", "access", "context",
 		"init", "install", "node", "version", "demo", "dev", "faults", "postgres demo",
 	}
 	var check func(*cobra.Command)

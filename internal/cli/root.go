@@ -88,6 +88,7 @@ func NewRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newWitnessCommand(),
 		newCertCommand(),
+		newAccessCommand(),
 		newVersionCommand(),
 	})
 	addCommandGroup(root, "One machine:", []*cobra.Command{

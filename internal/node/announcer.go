@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -126,10 +127,15 @@ func (h *Host) runAnnouncements() {
 func (h *Host) runLocationUpdates() {
 	// led holds the logs with clients that the host leads, and is not handing over.
 	led, wasLeading := map[ids.LogID]bool{}, true
+	var applied *topology.View
 	for logs := (map[ids.LogID]struct{}{ids.DefaultLog: {}}); logs != nil; logs = h.announcer.changed.takeAll(h.lifetime) {
 		if configuration := h.GetDefaultReplica().GetConfiguration(); configuration != nil {
 			if _, hasChanged := logs[ids.DefaultLog]; hasChanged {
 				h.listener.SetRevocations(configuration.Revocations)
+			}
+			if configuration != applied {
+				applied = configuration
+				h.applyGrants()
 			}
 		}
 		for log := range logs {
@@ -156,7 +162,7 @@ func (h *Host) updateSubscription(log ids.LogID) (isLed bool) {
 	subscribed, r := a.findSubscription(log), h.FindReplica(log)
 	if r == nil {
 		for _, l := range a.listLinks(log) {
-			l.session.socket.Post(func() { l.refuseLocate(h.newAbsenceError(log)) })
+			l.session.socket.Post(func() { l.refuseLocate(h.newAbsenceError(log, h.getCaller(&l.session.conn.Peer).CanSee)) })
 		}
 		return false
 	}

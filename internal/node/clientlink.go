@@ -30,6 +30,7 @@ type clientLink struct {
 	isWaiting bool
 	// countedBy is the replica that counts the client as a receiver, or nil.
 	countedBy *Replica
+	permit    appendPermit
 }
 
 // selectLink directs the next requests to the link that body names, and opens it if it is new.

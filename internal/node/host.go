@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -21,6 +22,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -57,6 +59,7 @@ type Host struct {
 	// uploads covers the appends that are arriving, and unsaved those that a replica has.
 	uploads, unsaved     *budget
 	readLimits           *reads.Limits
+	readStreams          access.Streams
 	hub                  *links.Hub
 	idleFetchConnections idleConnections
 	// bandwidth is asked by all traffic that no write waits for.
@@ -164,7 +167,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 			wire.ServiceHistory:     h.serveHistory,
 			wire.ServiceClient:      h.serveSession,
 			wire.ServiceReceiver:    h.serveReceiver,
-			wire.ServiceRead:        reads.NewConnHandler(h.findReader),
+			wire.ServiceRead:        reads.NewConnHandler(h.runNativeRead),
 		},
 		GetConfiguration: h.GetDefaultReplica().GetConfiguration,
 	}
@@ -204,12 +207,12 @@ func (h *Host) closeStorage() (err error) {
 	return errors.Join(err, h.storage.Store.Close())
 }
 
-func (h *Host) findReader(client *pki.Identity, log ids.LogID) (*reads.Service, error) {
-	r, refusal := h.resolveLog(client, log)
+func (h *Host) runNativeRead(ctx context.Context, client *pki.Identity, log ids.LogID, read reads.ReadFunc) error {
+	r, refusal := h.resolveLog(client, log, topology.RightRead)
 	if refusal != nil {
-		return nil, refusal
+		return refusal
 	}
-	return r.reader, nil
+	return r.RunRead(ctx, client, func(ctx context.Context) error { return read(ctx, r.reader) })
 }
 
 // GetCredentials returns the node's certificate.

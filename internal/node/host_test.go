@@ -236,7 +236,7 @@ func TestLogWhoseFilesFailStopsNoOtherAndKeepsItsRecords(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the status and the refusal name the cause", func() bool {
 		failures := n.GetStatus().FailedReplicas
 		return len(failures) == 1 && failures[0].Name == failing.name && strings.Contains(failures[0].Reason, syscall.EIO.Error()) &&
-			strings.Contains(n.newAbsenceError(failing.id).Message, syscall.EIO.Error())
+			strings.Contains(n.newAbsenceError(failing.id, func(string) bool { return true }).Message, syscall.EIO.Error())
 	})
 	require.ErrorIs(t, context.Cause(first.GetLifetime()), errReplicaStopped)
 	appendToEach(logs[:2], 100, n)

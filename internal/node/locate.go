@@ -4,25 +4,17 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// resolveLog returns the replica that serves a client's request for log. Every request of a session or a read passes here.
-func (h *Host) resolveLog(_ *pki.Identity, log ids.LogID) (*Replica, *wire.Error) {
-	if r := h.FindReplica(log); r != nil {
-		return r, nil
-	}
-	return nil, h.newAbsenceError(log)
-}
-
-// newAbsenceError does not say that log is unknown, which only the witnesses can.
-func (h *Host) newAbsenceError(log ids.LogID) *wire.Error {
+// newAbsenceError does not say that log is unknown, which only the witnesses can. It explains the failure of a log that canSee accepts.
+func (h *Host) newAbsenceError(log ids.LogID, canSee func(logName string) bool) *wire.Error {
 	refusal := wire.NewError(wire.CodeNoReplica, "%s has no replica of the log with ID %d", h.process.Name, log)
 	for _, failure := range h.ListFailedReplicas() {
-		if failure.Log == log {
+		if failure.Log == log && canSee(failure.Name) {
 			refusal.Message = fmt.Sprintf("the replica of the log %q on %s has stopped: %s", failure.Name, h.process.Name, failure.Reason)
 		}
 	}
@@ -30,8 +22,8 @@ func (h *Host) newAbsenceError(log ids.LogID) *wire.Error {
 	return refusal
 }
 
-func (c *session) resolveLog(log ids.LogID) (*Replica, *wire.Error) {
-	return c.host.resolveLog(&c.conn.Peer, log)
+func (c *session) resolveLog(log ids.LogID, right topology.Rights) (*Replica, *wire.Error) {
+	return c.host.resolveLog(&c.conn.Peer, log, right)
 }
 
 // serveLocate answers at once if the term has reached MinTerm. Otherwise
@@ -45,16 +37,16 @@ func (l *clientLink) serveLocate(request *wire.Locate) {
 		l.addReply(refusal)
 		return
 	}
-	r, refusal := c.resolveLog(l.id.Log)
+	r, refusal := c.resolveLog(l.id.Log, access.AnyRight)
 	if refusal == nil && !l.isSubscribed {
 		l.subscribe(r)
-		r, refusal = c.resolveLog(l.id.Log) // It may have closed before the subscription.
+		r, refusal = c.resolveLog(l.id.Log, access.AnyRight) // It may have closed before the subscription.
 	}
 	if refusal != nil {
 		l.refuseLocate(refusal)
 		return
 	}
-	if c.conn.Hello.LogKind == topology.LogKindPostgres {
+	if c.conn.Hello.LogKind == topology.LogKindPostgres && r.checkAccess(&c.conn.Peer, topology.RightAppend) == nil {
 		l.countAsReceiver(r)
 	}
 	if location := r.GetLocation(); location.Term >= request.MinTerm {
@@ -76,7 +68,9 @@ func (l *clientLink) serveLocate(request *wire.Locate) {
 
 // answerLocate also answers any held Locate.
 func (l *clientLink) answerLocate(location wire.Message) {
-	l.stopLocateTimer()
+	if l.stopLocateTimer(); l == l.session.firstLink {
+		location = l.session.filterAnnouncement(location)
+	}
 	l.addReply(location)
 }
 
@@ -91,14 +85,21 @@ func (l *clientLink) stopLocateTimer() {
 // refuseLocate refers the client onward: the members of `default` are all nodes that may have the log.
 func (l *clientLink) refuseLocate(refusal *wire.Error) {
 	c := l.session
-	if l.unsubscribe(); l.isClosed {
+	if l.countAsReceiver(nil); l != c.firstLink {
+		l.unsubscribe()
+	}
+	if l.isClosed {
 		return
 	}
-	if role := c.host.GetDefaultReplica().role.Load(); role.location.Epoch != c.referredEpoch {
+	if role := c.host.GetDefaultReplica().role.Load(); role.location.Epoch != c.referredEpoch && l != c.firstLink {
 		c.referredEpoch = role.location.Epoch
 		c.firstLink.answerLocate(role.getAnnouncement())
 	}
-	l.answerLocate(&wire.Location{Log: l.id.Log, Refusal: refusal})
+	l.stopLocateTimer()
+	l.addReply(&wire.Location{Log: l.id.Log, Refusal: refusal})
+	if len(c.links) == 1 { // A released client, which has no other link, ignores Location.Refusal.
+		l.addReply(refusal)
+	}
 }
 
 // encodedFrame is a message that is encoded once and sent many times.

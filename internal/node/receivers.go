@@ -150,6 +150,18 @@ func mergeReports(statuses []wire.ReceiverStatus) *wire.ReceiverStatus {
 	return merged
 }
 
+// getReceiverRight returns the right that a message of wire.ServiceReceiver needs.
+func getReceiverRight(status *wire.ReceiverStatus) topology.Rights {
+	switch status.State {
+	case wire.ReceiverNodeQuery:
+		return topology.RightRead
+	case wire.ReceiverQuery:
+		return topology.RightFence
+	default:
+		return topology.RightAppend
+	}
+}
+
 // serveReceiver takes the reports of a receiver in another process. A connection serves one replica, until that closes.
 func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
 	var replica *Replica
@@ -166,7 +178,7 @@ func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
 		if err != nil {
 			return
 		}
-		resolved, refusal := h.resolveLog(&conn.Peer, status.Log)
+		resolved, refusal := h.resolveLog(&conn.Peer, status.Log, getReceiverRight(status))
 		if refusal != nil {
 			conn.Refuse(refusal)
 			return

@@ -112,12 +112,12 @@ func (h *Host) ListFailedReplicas() []wire.ReplicaFailure {
 // SubscribeToReplicas returns a channel that is closed when a replica next opens or closes.
 func (h *Host) SubscribeToReplicas() <-chan struct{} { return h.replicas.changed.Subscribe() }
 
-// findReplica returns a refusal if the host has no replica of log.
+// findReplica returns a refusal if the host has no replica of log. The caller has checked the client's access.
 func (h *Host) findReplica(log ids.LogID) (*Replica, *wire.Error) {
 	if r := h.FindReplica(log); r != nil {
 		return r, nil
 	}
-	return nil, h.newAbsenceError(log)
+	return nil, h.newAbsenceError(log, func(string) bool { return true })
 }
 
 // GetLogID returns the ID of the replica's log.

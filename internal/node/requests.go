@@ -171,7 +171,7 @@ func (c *session) awaitRest() {
 func (c *session) finishAppend() {
 	message, _ := wire.ParseAppend(*c.inbox.body) // finishHead has parsed it once.
 	var request replication.Request
-	r, refusal := c.resolveLog(message.Log)
+	r, refusal := c.input.resolveAppend(message.Log)
 	if refusal == nil {
 		request, refusal = replication.NewRequest(message, c.input)
 	}

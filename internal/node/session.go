@@ -6,10 +6,12 @@ import (
 	"io"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -145,7 +147,7 @@ func (c *session) serveQuery(frameType wire.Type, body []byte) error {
 	c.isFirstLinkUsed = c.isFirstLinkUsed || l == c.firstLink
 	if frameType == wire.TypeLocate {
 		l.serveLocate(query)
-	} else if r, refusal := c.resolveLog(query.Log); refusal != nil {
+	} else if r, refusal := c.resolveLog(query.Log, access.AnyRight); refusal != nil {
 		l.addReply(refusal)
 	} else {
 		l.countRequests(1)
@@ -159,7 +161,7 @@ func (c *session) closeProducer(body []byte) error {
 		return refusal
 	}
 	message, err := wire.ParseCloseProducer(body)
-	if r, refusal := c.resolveLog(message.Log); err == nil && refusal == nil {
+	if r, refusal := c.resolveLog(message.Log, topology.RightAppend); err == nil && refusal == nil {
 		c.getLoop().addEvent(r, event{run: func(time.Time) { r.core.ReleaseProducer(message.Producer) }})
 	}
 	return err

@@ -53,6 +53,8 @@ var routeAccess = map[string]access{
 	"POST /v1/changes":         {admins, admins},
 	"POST /v1/trim":            {writers, writers},
 	"GET /v1/history":          {clients, clients},
+	"GET /v1/access":           {admins, admins},
+	"GET /v1/rights":           {readers, readers},
 	"GET /v1/status":           {clients, clients},
 	"GET /v1/check":            {clients, clients},
 	"GET /v1/configuration":    {clients, clients},

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/operations/admin"
@@ -47,14 +48,16 @@ func newClusterAPI(self clusterMember, logs logSource, process *config.Process) 
 }
 
 func (a *clusterAPI) listRoutes() []route {
-	return append(expandLogRoutes([]logRoute{
-		{http.MethodGet, admin.PathProcess, roleAny, a.handleGetProcess},
-		{http.MethodGet, admin.PathStatus, pki.RoleMonitor, a.handleGetStatus},
-		{http.MethodGet, admin.PathCheck, pki.RoleMonitor, a.handleCheck},
-		{http.MethodGet, admin.PathConfiguration, pki.RoleMonitor, a.handleGetConfiguration},
+	return append(a.expandLogRoutes([]logRoute{
+		{http.MethodGet, admin.PathProcess, roleAny, rightDiscovery, a.handleGetProcess},
+		{http.MethodGet, admin.PathStatus, pki.RoleMonitor, access.AnyRight, a.handleGetStatus},
+		{http.MethodGet, admin.PathCheck, pki.RoleMonitor, access.AnyRight, a.handleCheck},
+		{http.MethodGet, admin.PathConfiguration, pki.RoleMonitor, rightDiscovery, a.handleGetConfiguration},
+		{http.MethodGet, admin.PathRights, pki.RoleReader, topology.RightRead, a.handleGetRights},
 	}),
 		route{http.MethodGet, admin.PathProcessLogs, roleAny, a.handleGetProcessLogs},
 		route{http.MethodGet, admin.PathLogs, pki.RoleMonitor, a.handleListLogs},
+		route{http.MethodGet, admin.PathAccess, pki.RoleAdmin, a.handleListGrants},
 	)
 }
 
@@ -99,6 +102,13 @@ func (a *clusterAPI) handleGetProcess(selector logSelector, writer http.Response
 		status.Presenter = a.client.FindPresenter(request.Context(), configuration, query.getString("find_serial"))
 	}
 	a.logs.describeSelf(request.Context(), selector, status)
+	if refusal := getCaller(request).Check(topology.DefaultLogName, access.AnyRight); selector.isDefault() && refusal != nil {
+		if status.Witness == nil { // The client needs only the witnesses to find its own logs.
+			return refusal
+		}
+		status.Witness.RecordedSavedOffset = 0
+	}
+	status.OmitHiddenLogs(request.Context())
 	// Read last, so that it is no older than the epoch in the rest of the status.
 	configuration, err := a.logs.findConfiguration(request.Context(), selector, false)
 	if err != nil {
@@ -106,7 +116,7 @@ func (a *clusterAPI) handleGetProcess(selector logSelector, writer http.Response
 	}
 	if configuration != nil && (status.Node == nil || !status.Node.IsAbandoned) &&
 		(configuration.Epoch > knownEpoch || knownClusterEpoch != 0 && configuration.ClusterEpoch > knownClusterEpoch) {
-		status.Configuration = configuration
+		status.Configuration = filterConfiguration(request, configuration)
 	}
 	return writeJSON(writer, status)
 }
@@ -127,6 +137,7 @@ func (a *clusterAPI) handleGetStatus(selector logSelector, writer http.ResponseW
 	if err != nil {
 		return err
 	}
+	status.Configuration = filterConfiguration(request, status.Configuration)
 	return writeJSON(writer, status)
 }
 
@@ -158,7 +169,7 @@ func (a *clusterAPI) handleGetConfiguration(selector logSelector, writer http.Re
 	case err != nil:
 		return err
 	case configuration != nil:
-		return writeJSON(writer, configuration)
+		return writeJSON(writer, filterConfiguration(request, configuration))
 	case selector.isDefault():
 		return wire.NewError(wire.CodeUnavailable, "%s knows no configuration yet", a.name)
 	default:
@@ -192,6 +203,7 @@ func (a *clusterAPI) handleGetProcessLogs(writer http.ResponseWriter, request *h
 	_ = sender.Send(nil) // A failure to write cannot be reported.
 	report := &admin.ProcessLogs{Name: a.name, Logs: []admin.LogReport{}}
 	a.logs.describeLogs(pattern, report)
+	report.OmitHiddenLogs(request.Context())
 	_ = sender.Send(encodeLine(report))
 	return nil
 }

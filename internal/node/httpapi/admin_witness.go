@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -25,23 +24,15 @@ type witnessAdminAPI struct {
 	client *admin.Client
 }
 
-func listWitnessAdminRoutes(server Witness, process *config.Process) []route {
-	api := &witnessAdminAPI{server: server}
-	cluster := newClusterAPI(server, api, process)
-	api.client = cluster.client
-	trustDisks := route{http.MethodPost, admin.PathTrustDisks, pki.RoleAdmin, api.handleTrustDisks}
-	return slices.Concat(cluster.listRoutes(), listWitnessOnlyRoutes(api), []route{trustDisks})
-}
-
 // listWitnessOnlyRoutes returns the routes for which a data node refers to the witnesses. It does not use api, which may be nil.
-func listWitnessOnlyRoutes(api *witnessAdminAPI) []route {
-	return append(expandLogRoutes([]logRoute{
-		{http.MethodGet, admin.PathHistory, pki.RoleMonitor, api.handleGetHistory},
-		{http.MethodPost, admin.PathChanges, pki.RoleAdmin, api.handleChange},
-		{http.MethodPost, admin.PathTrim, pki.RoleWriter, api.handleTrim},
+func (a *clusterAPI) listWitnessOnlyRoutes(api *witnessAdminAPI) []route {
+	return append(a.expandLogRoutes([]logRoute{
+		{http.MethodGet, admin.PathHistory, pki.RoleMonitor, access.AnyRight, api.handleGetHistory},
+		{http.MethodPost, admin.PathChanges, pki.RoleAdmin, access.AnyRight, api.handleChange},
+		{http.MethodPost, admin.PathTrim, pki.RoleWriter, topology.RightTrim, api.handleTrim},
 	}),
 		route{http.MethodPost, admin.PathLogs, pki.RoleAdmin, api.handleCreateLogs},
-		route{http.MethodDelete, logPathPattern, pki.RoleAdmin, logHandler(api.handleDeleteLog).serve},
+		route{http.MethodDelete, logPathPattern, pki.RoleAdmin, a.requireRight(access.AnyRight, api.handleDeleteLog)},
 	)
 }
 
@@ -59,6 +50,9 @@ func (a *witnessAdminAPI) handleGetHistory(selector logSelector, writer http.Res
 	}
 	if len(entries) == 0 {
 		return wire.NewError(wire.CodeUnavailable, "this witness has no history yet")
+	}
+	if !getCaller(request).SeesAllLogs() {
+		entries = topology.OmitOtherLogs(entries)
 	}
 	return writeJSON(writer, admin.History{Entries: entries})
 }
@@ -126,6 +120,9 @@ func (a *witnessAdminAPI) executeChange(selector logSelector, writer http.Respon
 	change.Log = log
 	setLogIDHeader(writer, log)
 	outcome, err := client.ExecuteChange(ctx, a.server, change)
+	if outcome != nil {
+		outcome.Configuration = filterConfiguration(request, outcome.Configuration)
+	}
 	return writeChangeResult(writer, outcome, err)
 }
 

@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -48,6 +50,11 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 	}
 	if recordCount == 0 {
 		return wire.NewError(wire.CodeMalformed, "batch has no records")
+	}
+	// The body may have taken long, so the grants may have changed.
+	caller := access.NewCaller(new(getIdentity(request)), a.cluster.self.GetConfiguration())
+	if refusal := caller.Check(a.logName, topology.RightAppend); refusal != nil {
+		return refusal
 	}
 
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)

@@ -81,6 +81,12 @@ func (n *fakeNode) Read(ctx context.Context, request wire.ReadRequest, sink wire
 	})
 }
 
+func (n *fakeNode) RunRead(ctx context.Context, _ *pki.Identity, read func(context.Context) error) error {
+	return read(ctx)
+}
+
+func (n *fakeNode) GetConfiguration() *topology.View { return nil }
+
 func (n *fakeNode) GetBounds(ctx context.Context) (wire.Bounds, error) { return n.onGetBounds(ctx) }
 func (n *fakeNode) ListReceivers() []wire.ReceiverStatus               { return nil }
 func (n *fakeNode) GetStatus() wire.NodeStatus                         { return n.status }

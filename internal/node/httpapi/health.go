@@ -28,12 +28,13 @@ const (
 
 // probe is a health check. A nil error passes.
 type probe struct {
-	path  string
-	check func(*http.Request) error
+	path        string
+	check       func(*http.Request) error
+	concernsLog bool
 }
 
 func listNodeProbes(host Host[Node]) []probe {
-	probes := []probe{{"/livez", checkLive}}
+	probes := []probe{{path: "/livez", check: checkLive}}
 	for path, check := range map[string]func(*nodeAPI, *http.Request) error{
 		"/readyz":  func(a *nodeAPI, _ *http.Request) error { return checkReadable(a.node.GetStatus()) },
 		"/primary": (*nodeAPI).checkPrimary,
@@ -49,7 +50,7 @@ func listNodeProbes(host Host[Node]) []probe {
 			}
 			return fmt.Errorf("this node has no replica of the log %q", selector.name)
 		}
-		probes = append(probes, probe{path, checkLog}, probe{getNamedLogPath(path), checkLog})
+		probes = append(probes, probe{path, checkLog, true}, probe{getNamedLogPath(path), checkLog, true})
 	}
 	return probes
 }

@@ -73,26 +73,38 @@ type logHandler func(logSelector, http.ResponseWriter, *http.Request) error
 type logRoute struct {
 	method, path string
 	role         pki.Role
+	right        topology.Rights
 	handle       logHandler
 }
 
 // expandLogRoutes returns each route under its own path, and under that of a named log.
-func expandLogRoutes(logRoutes []logRoute) (routes []route) {
+func (a *clusterAPI) expandLogRoutes(logRoutes []logRoute) (routes []route) {
 	for _, entry := range logRoutes {
+		handle := a.requireRight(entry.right, entry.handle)
 		routes = append(routes,
-			route{entry.method, entry.path, entry.role, entry.handle.serve},
-			route{entry.method, getNamedLogPath(entry.path), entry.role, entry.handle.serve})
+			route{entry.method, entry.path, entry.role, handle},
+			route{entry.method, getNamedLogPath(entry.path), entry.role, handle})
 	}
 	return routes
 }
 
 func getNamedLogPath(path string) string { return logPathPattern + strings.TrimPrefix(path, "/v1") }
 
-func (h logHandler) serve(writer http.ResponseWriter, request *http.Request) error {
-	selector, err := selectLog(request)
-	if err != nil {
-		return err
+// requireRight is the only way to a logHandler.
+func (a *clusterAPI) requireRight(right topology.Rights, handle logHandler) func(http.ResponseWriter, *http.Request) error {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		selector, err := selectLog(request)
+		if err != nil {
+			return err
+		}
+		if err := a.checkAccess(request, selector, right); err != nil {
+			return err
+		}
+		return handle.serve(selector, writer, request)
 	}
+}
+
+func (h logHandler) serve(selector logSelector, writer http.ResponseWriter, request *http.Request) (err error) {
 	if err = h(selector, writer, request); err == nil || selector.isDefault() {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node/metrics"
 	"github.com/epochlog/epochlog/internal/operations/admin"
@@ -24,6 +25,7 @@ type Node interface {
 	GetLogID() ids.LogID
 	Append(context.Context, wire.Append) wire.AppendResult
 	Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error
+	RunRead(ctx context.Context, peer *pki.Identity, read func(context.Context) error) error
 	GetBounds(context.Context) (wire.Bounds, error)
 	GetLocation() wire.Location
 	GetStatus() wire.NodeStatus
@@ -101,28 +103,28 @@ type nodeAPI struct {
 
 // NewNodeHandler returns the handler of a data node's TLS port.
 func NewNodeHandler[Replica comparableNode](host Host[Replica], process *config.Process) http.Handler {
-	return newRouter(listNodeRoutes(hostAdapter[Replica]{host}, process))
+	return newRouter(host.FindReplicaByName(topology.DefaultLogName), listNodeRoutes(hostAdapter[Replica]{host}, process))
 }
 
 func listNodeRoutes(host Host[Node], process *config.Process) []route {
 	api := &hostAPI{host: host, process: process, bodies: newBodyBudget()}
 	defaultNode := host.FindReplicaByName(topology.DefaultLogName)
 	api.cluster, api.pacer = newClusterAPI(defaultNode, api, process), &digestPacer{getLogEnd: api.sumLogEnds}
-	routes := expandLogRoutes([]logRoute{
-		{http.MethodPost, "/v1/producers", pki.RoleWriter, api.withReplica((*nodeAPI).handleCreateProducer)},
-		{http.MethodPost, "/v1/records", pki.RoleWriter, api.withReplica((*nodeAPI).handleAppend)},
-		{http.MethodGet, "/v1/records", pki.RoleReader, api.withReplica((*nodeAPI).handleReadStream)},
-		{http.MethodGet, "/v1/records/{offset}", pki.RoleReader, api.withReplica((*nodeAPI).handleReadRecord)},
-		{http.MethodGet, "/v1/bounds", pki.RoleReader, api.withReplica((*nodeAPI).handleGetBounds)},
-		{http.MethodGet, admin.PathSegments, pki.RoleAdmin, api.withReplica((*nodeAPI).handleListSegments)},
-		{http.MethodGet, admin.PathDigests, pki.RoleAdmin, api.withReplica((*nodeAPI).handleComputeDigests)},
-		{http.MethodGet, admin.PathArchiveCheck, pki.RoleAdmin, api.withReplica((*nodeAPI).handleCheckArchive)},
+	routes := api.cluster.expandLogRoutes([]logRoute{
+		{http.MethodPost, "/v1/producers", pki.RoleWriter, topology.RightAppend, api.withReplica((*nodeAPI).handleCreateProducer)},
+		{http.MethodPost, "/v1/records", pki.RoleWriter, topology.RightAppend, api.withReplica((*nodeAPI).handleAppend)},
+		{http.MethodGet, "/v1/records", pki.RoleReader, topology.RightRead, api.withReplica((*nodeAPI).handleReadStream)},
+		{http.MethodGet, "/v1/records/{offset}", pki.RoleReader, topology.RightRead, api.withReplica((*nodeAPI).handleReadRecord)},
+		{http.MethodGet, "/v1/bounds", pki.RoleReader, access.AnyRight, api.withReplica((*nodeAPI).handleGetBounds)},
+		{http.MethodGet, admin.PathSegments, pki.RoleAdmin, topology.RightRead, api.withReplica((*nodeAPI).handleListSegments)},
+		{http.MethodGet, admin.PathDigests, pki.RoleAdmin, topology.RightRead, api.withReplica((*nodeAPI).handleComputeDigests)},
+		{http.MethodGet, admin.PathArchiveCheck, pki.RoleAdmin, topology.RightRead, api.withReplica((*nodeAPI).handleCheckArchive)},
 	})
-	for _, entry := range listWitnessOnlyRoutes(nil) {
+	for _, entry := range api.cluster.listWitnessOnlyRoutes(nil) {
 		entry.handle = api.referToWitnesses
 		routes = append(routes, entry)
 	}
-	return slices.Concat(routes, api.cluster.listRoutes(), listCommonRoutes(listNodeProbes(host), metrics.NewNodeRegistry(defaultNode)))
+	return slices.Concat(routes, api.cluster.listRoutes(), api.cluster.listCommonRoutes(listNodeProbes(host), metrics.NewNodeRegistry(defaultNode)))
 }
 
 // withReplica adapts a handler that needs this node's replica of the log.

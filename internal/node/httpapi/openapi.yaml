@@ -343,6 +343,41 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/CheckReport"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/access:
+    get:
+      operationId: listGrants
+      summary: List the grants
+      description: The kinds `grant_access` and `revoke_access` of `POST /v1/changes` edit them.
+      tags: [administration]
+      x-role: admin
+      x-served-by: [node, witness]
+      parameters:
+        - {name: linearizable, in: query, description: Confirm the answer with a majority. Only on a witness., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The grants that this process knows.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/GrantList"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rights:
+    get:
+      operationId: getRights
+      x-log-path: /v1/logs/{log}/rights
+      summary: Get what one name was granted on the log
+      description: For a service that passes the log's records on to its own clients. The caller needs the right `read`.
+      tags: [administration]
+      x-role: reader
+      x-served-by: [node, witness]
+      parameters:
+        - {name: certificate, in: query, required: true, description: The name of a certificate., schema: {type: string}}
+      responses:
+        "200":
+          description: The rights before the certificate's role is applied, and the epoch of `default` that this process knows.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/GrantedRights"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/history:
     get:
       operationId: getHistory
@@ -677,7 +712,8 @@ components:
         kind:
           type: string
           enum: [add_standby, remove_standby, resync_standby, add_witness, remove_witness, set_policy, set_member, trim,
-                 request_switchover, pause_failover, set_database, revoke, trust_disks, allow_data_loss, trust_offsets,
+                 request_switchover, pause_failover, set_database, revoke, grant_access, revoke_access,
+                 trust_disks, allow_data_loss, trust_offsets,
                  set_placement, delete_log, rebalance]
         request_id: {type: string, description: A unique string. A retry with the same one is applied once.}
         if_epoch: {type: integer, format: int64, description: Refuse the change unless this is the newest epoch.}
@@ -692,6 +728,7 @@ components:
         until: {type: string, format: date-time, description: "For pause_failover. Without it, failover resumes."}
         database: {$ref: "#/components/schemas/Database"}
         revocation: {$ref: "#/components/schemas/Revocation"}
+        grants: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Grant"}}
         placement:
           type: object
           description: For set_placement. Without all and replicas, the cluster chooses.
@@ -819,6 +856,24 @@ components:
         sslmode: {type: string, enum: [disable, allow, prefer, require, verify-ca, verify-full]}
         slot: {type: string}
         application_name: {type: string}
+    Grant:
+      type: object
+      required: [name, pattern, rights]
+      properties:
+        name: {type: string, description: The name of a certificate.}
+        pattern: {type: string, description: "The name of a log, or a pattern such as `lab-*`."}
+        rights: {type: string, description: "Some of `read,append,trim,fence`."}
+    GrantList:
+      type: object
+      properties:
+        epoch: {type: integer}
+        grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+        without_access: {type: array, description: The names whose last grant was revoked., items: {type: string}}
+    GrantedRights:
+      type: object
+      properties:
+        epoch: {type: integer}
+        rights: {type: string}
     Revocation:
       type: object
       properties:

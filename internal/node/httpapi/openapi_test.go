@@ -121,6 +121,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		"HistoryEntry": topology.HistoryEntry{}, "Configuration": configuration{}, "Member": topology.Member{},
 		"Witness": topology.Witness{}, "Revocation": topology.Revocation{}, "Status": admin.Status{}, "MemberStatus": admin.MemberStatus{},
 		"CreateLogsRequest": admin.CreateLogsRequest{}, "LogCreation": admin.LogCreation{}, "LogList": admin.LogList{}, "LogSummary": admin.LogSummary{},
+		"Grant": topology.Grant{}, "GrantList": admin.GrantList{}, "GrantedRights": admin.GrantedRights{},
 		"Database": topology.Database{}, "DatabaseStatus": admin.DatabaseStatus{},
 		"WitnessStatus": admin.WitnessStatus{}, "Finding": admin.Finding{}, "CheckReport": admin.CheckReport{},
 		"ProcessStatus": admin.ProcessStatus{}, "Point": ids.Point{}, "SegmentList": admin.SegmentList{}, "Digest": admin.Digest{},

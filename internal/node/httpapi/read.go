@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -71,7 +72,7 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 
 	writer.Header().Set("Epochlog-Cluster", a.formatCursorSuffix())
 	stream := &recordStream{responseSender: responseSender{writer}, prefersText: encoding == "text"}
-	err := a.node.Read(request.Context(), message, stream)
+	err := a.readRecords(request, message, stream)
 	switch {
 	case err == nil:
 		stream.writeEnd()
@@ -84,6 +85,13 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 		panic(http.ErrAbortHandler)
 	}
 	return err
+}
+
+// readRecords ends with a refusal once the client loses the right to read.
+func (a *nodeAPI) readRecords(request *http.Request, message wire.ReadRequest, sink wire.ReadSink) error {
+	return a.node.RunRead(request.Context(), new(getIdentity(request)), func(ctx context.Context) error {
+		return a.node.Read(ctx, message, sink)
+	})
 }
 
 // formatCursorSuffix returns what follows OFFSET:TERM: in the cursors of this log, so a reader builds those of every log alike.
@@ -120,7 +128,7 @@ func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Req
 	message.From, message.Count, message.RequiresRecord = &offset, 1, true
 
 	sink := &singleRecordSink{responseSender: responseSender{writer}}
-	err = a.node.Read(request.Context(), message, sink)
+	err = a.readRecords(request, message, sink)
 	switch {
 	case sink.isFound:
 		return nil

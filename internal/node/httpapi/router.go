@@ -2,7 +2,7 @@
 // appends and reads, administration, health probes and metrics.
 //
 // Each process has one route table. A route names the role that it requires,
-// and the router checks the client certificate before a handler runs.
+// and the router checks the client certificate before a handler runs. A route that concerns a log also names a right on it.
 package httpapi
 
 import (
@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -32,7 +33,7 @@ type route struct {
 
 // newRouter returns a handler that serves routes to clients whose certificate
 // permits them, and answers everything else with a JSON error.
-func newRouter(routes []route) http.Handler {
+func newRouter(self clusterMember, routes []route) http.Handler {
 	routesByPath := map[string][]route{}
 	for _, entry := range routes {
 		routesByPath[entry.path] = append(routesByPath[entry.path], entry)
@@ -40,7 +41,7 @@ func newRouter(routes []route) http.Handler {
 	mux := http.NewServeMux()
 	for pattern, candidates := range routesByPath {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			if err := dispatchRequest(candidates, writer, request); err != nil {
+			if err := dispatchRequest(self, candidates, writer, request); err != nil {
 				writeError(writer, request, err)
 			}
 		})
@@ -70,7 +71,7 @@ func refusePath(writer http.ResponseWriter, request *http.Request) {
 	})
 }
 
-func dispatchRequest(candidates []route, writer http.ResponseWriter, request *http.Request) error {
+func dispatchRequest(self clusterMember, candidates []route, writer http.ResponseWriter, request *http.Request) error {
 	index := slices.IndexFunc(candidates, func(candidate route) bool { return candidate.method == request.Method })
 	if index < 0 {
 		return refuseMethod(candidates, writer, request)
@@ -95,7 +96,8 @@ func dispatchRequest(candidates []route, writer http.ResponseWriter, request *ht
 			return wire.NewError(wire.CodeMalformed, "header %s is repeated: %.100q", name, values)
 		}
 	}
-	return selected.handle(writer, request)
+	caller := access.NewCaller(&identity, self.GetConfiguration())
+	return selected.handle(writer, request.WithContext(access.WithCaller(request.Context(), caller)))
 }
 
 func refuseMethod(candidates []route, writer http.ResponseWriter, request *http.Request) error {

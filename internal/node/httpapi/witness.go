@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
@@ -30,12 +31,19 @@ type Witness interface {
 
 // NewWitnessHandler returns the handler of a witness's TLS port.
 func NewWitnessHandler(server Witness, process *config.Process) http.Handler {
-	return newRouter(listWitnessRoutes(server, process))
+	return newRouter(server, listWitnessRoutes(server, process))
 }
 
 func listWitnessRoutes(server Witness, process *config.Process) []route {
-	routes := listCommonRoutes(listWitnessProbes(server), metrics.NewWitnessRegistry(server))
-	return append(routes, listWitnessAdminRoutes(server, process)...)
+	api := &witnessAdminAPI{server: server}
+	cluster := newClusterAPI(server, api, process)
+	api.client = cluster.client
+	return slices.Concat(
+		cluster.listCommonRoutes(listWitnessProbes(server), metrics.NewWitnessRegistry(server)),
+		cluster.listRoutes(),
+		cluster.listWitnessOnlyRoutes(api),
+		[]route{{http.MethodPost, admin.PathTrustDisks, pki.RoleAdmin, api.handleTrustDisks}},
+	)
 }
 
 // NewWitnessHealthHandler returns the handler of a witness's health listener.
@@ -45,8 +53,8 @@ func NewWitnessHealthHandler(server Witness) http.Handler {
 
 func listWitnessProbes(server Witness) []probe {
 	return []probe{
-		{"/livez", checkLive},
-		{"/readyz", func(*http.Request) error { return checkVoting(server.GetStatus()) }},
+		{path: "/livez", check: checkLive},
+		{path: "/readyz", check: func(*http.Request) error { return checkVoting(server.GetStatus()) }},
 	}
 }
 

@@ -20,17 +20,20 @@ const deliveryTimeout = 10 * time.Second
 
 const maxRequestBytes = 16 << 10
 
-// FindService returns the Service that answers client's request for log, or a *wire.Error.
-type FindService func(client *pki.Identity, log ids.LogID) (*Service, error)
+// ReadFunc answers one request from a Service.
+type ReadFunc func(context.Context, *Service) error
+
+// RunRead calls read with the Service of log, for as long as client may read that. Otherwise it returns a *wire.Error.
+type RunRead func(ctx context.Context, client *pki.Identity, log ids.LogID, read ReadFunc) error
 
 // NewConnHandler returns the handler of wire.ServiceRead.
-func NewConnHandler(findService FindService) func(context.Context, *transport.Conn) {
-	return func(ctx context.Context, conn *transport.Conn) { serveConn(ctx, conn, findService) }
+func NewConnHandler(runRead RunRead) func(context.Context, *transport.Conn) {
+	return func(ctx context.Context, conn *transport.Conn) { serveConn(ctx, conn, runRead) }
 }
 
 // serveConn answers a connection's requests in turn. It keeps reading during
 // each, to notice when the client disconnects.
-func serveConn(ctx context.Context, conn *transport.Conn, findService FindService) {
+func serveConn(ctx context.Context, conn *transport.Conn, runRead RunRead) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	requests := make(chan *wire.ReadRequest)
@@ -49,10 +52,9 @@ func serveConn(ctx context.Context, conn *transport.Conn, findService FindServic
 		}
 	}()
 	for request := range requests {
-		service, err := findService(&conn.Peer, request.Log)
-		if err == nil {
-			err = service.read(ctx, *request, &frameSink{conn: conn}, true, false)
-		}
+		err := runRead(ctx, &conn.Peer, request.Log, func(ctx context.Context, service *Service) error {
+			return service.read(ctx, *request, &frameSink{conn: conn}, true, false)
+		})
 		if finishRead(conn, err) != nil {
 			return
 		}

@@ -24,7 +24,9 @@ func (n *testNode) dialReadService() *transport.Conn {
 	server := &transport.Server{
 		Credentials: authority.IssueCredentials(pki.RoleNode, "node"), Cluster: authority.Cluster, Logger: slog.New(slog.DiscardHandler),
 		Services: map[wire.Service]func(context.Context, *transport.Conn){
-			wire.ServiceRead: NewConnHandler(func(*pki.Identity, ids.LogID) (*Service, error) { return n.Service, nil }),
+			wire.ServiceRead: NewConnHandler(func(ctx context.Context, _ *pki.Identity, _ ids.LogID, read ReadFunc) error {
+				return read(ctx, n.Service)
+			}),
 		},
 	}
 	served := make(chan error)

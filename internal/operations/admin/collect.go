@@ -18,7 +18,15 @@ import (
 // replies. It fails only if no process knows a configuration. A frozen process
 // delays it by ReplyTimeout.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return c.collectStatus(ctx, nil)
+	status, err := c.collectStatus(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	// A witness describes `default` to every client, so only the nodes say that this one may not see it.
+	if refusal := status.findRefusal(); refusal != nil {
+		return nil, refusal
+	}
+	return status, nil
 }
 
 // collectStatus is GetStatus, except that it returns a partial status as soon
@@ -166,6 +174,7 @@ func (c *Client) fetchProcessStatus(ctx context.Context, timeout time.Duration, 
 	if process.Name != endpoint.Name {
 		return nil, fmt.Errorf("%s answers at %s", process.Name, endpoint.Address)
 	}
+	process.OmitHiddenLogs(ctx)
 	return process, nil
 }
 

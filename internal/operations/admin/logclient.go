@@ -119,7 +119,7 @@ func (c *Client) resolveLog(ctx context.Context) error {
 		cluster = status.Configuration
 	}
 	configuration, err := c.readLogFromWitnesses(ctx, cluster)
-	if err != nil && !IsUnknownLog(err) {
+	if err != nil && !IsUnknownLog(err) && !IsForbidden(err) {
 		configuration, err = c.surveyLog(ctx, cluster)
 	}
 	if err == nil {
@@ -151,7 +151,7 @@ func (c *Client) readLogFromWitnesses(ctx context.Context, cluster *topology.Vie
 		}()
 	}
 	for range endpoints {
-		if reply := <-replies; reply.err == nil && reply.process.Configuration != nil || IsUnknownLog(reply.err) {
+		if reply := <-replies; reply.err == nil && reply.process.Configuration != nil || IsUnknownLog(reply.err) || IsForbidden(reply.err) {
 			return reply.process.Configuration, reply.err
 		}
 	}
@@ -161,19 +161,22 @@ func (c *Client) readLogFromWitnesses(ctx context.Context, cluster *topology.Vie
 // surveyLog asks every process of the cluster for the log, for want of a witness majority.
 func (c *Client) surveyLog(ctx context.Context, cluster *topology.View) (*topology.View, error) {
 	endpoints := listClusterEndpoints(cluster)
-	found := make([]*topology.View, len(endpoints))
+	found, failures := make([]*topology.View, len(endpoints)), make([]error, len(endpoints))
 	var requests sync.WaitGroup
 	for index, endpoint := range endpoints {
 		requests.Go(func() {
 			var process ProcessStatus
-			if c.callProcess(ctx, c.ReplyTimeout, endpoint, c.getLogPath(PathProcess), nil, &process) == nil {
+			failures[index] = c.callProcess(ctx, c.ReplyTimeout, endpoint, c.getLogPath(PathProcess), nil, &process)
+			if failures[index] == nil {
 				found[index] = process.Configuration
 			}
 		})
 	}
 	requests.Wait()
 	found = slices.DeleteFunc(found, func(configuration *topology.View) bool { return configuration == nil })
-	switch {
+	switch refused := slices.IndexFunc(failures, IsForbidden); {
+	case len(found) == 0 && refused >= 0:
+		return nil, failures[refused]
 	case len(found) == 0:
 		return nil, fmt.Errorf("no reachable process has a log named %q, and the witnesses cannot say whether it exists", c.logName)
 	case slices.ContainsFunc(found, func(other *topology.View) bool { return other.Log != found[0].Log }):

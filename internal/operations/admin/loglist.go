@@ -218,6 +218,7 @@ func (c *Client) listLogs(ctx context.Context, pattern string, selectEndpoints f
 	unreachable := map[string]string{}
 	for index, err := range failures {
 		if err == nil {
+			processes[index].OmitHiddenLogs(ctx)
 			answers = append(answers, processes[index])
 		} else {
 			unreachable[endpoints[index].Name] = err.Error()

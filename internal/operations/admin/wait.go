@@ -35,7 +35,7 @@ func (c *Client) pollStatus(ctx context.Context, isDone func(*Status) bool, obse
 		case err == nil:
 			last, problem = status, status.Reason
 			observe(status)
-		case IsUnknownLog(err):
+		case IsUnknownLog(err), IsForbidden(err):
 			return last, err
 		case ctx.Err() == nil:
 			problem = err.Error()
@@ -157,6 +157,8 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 		return assessSwitchover(status, committed)
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
 		return assessWrites(status)
+	case topology.KindGrantAccess, topology.KindRevokeAccess:
+		return assessGrants(status, committed.Epoch)
 	case topology.KindSetDatabase:
 		return assessDatabase(status, committed)
 	case topology.KindSetMember:

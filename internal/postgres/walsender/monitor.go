@@ -29,13 +29,13 @@ func newMonitor(options Options) *monitor {
 
 func (m *monitor) getView() *view { return m.view.Load() }
 
-// pollStatus logs each change of what is unreachable. It returns nil when ctx ends, and fails if the log is unknown or deleted.
+// pollStatus logs each change of what is unreachable. It returns nil when ctx ends, and fails if the log is unknown, deleted or forbidden.
 func (m *monitor) pollStatus(ctx context.Context) error {
 	for wasReachable, hadLocal := true, true; ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
 		err := m.refreshStatus(ctx)
 		hasLocal := slices.ContainsFunc(m.getView().sources, func(candidate source) bool { return candidate.isLocal })
 		switch {
-		case admin.IsUnknownLog(err):
+		case admin.IsUnknownLog(err), admin.IsForbidden(err):
 			return err
 		case err != nil && wasReachable:
 			m.options.Logger.Warn("the cluster is unreachable; retrying", "error", err)
@@ -59,6 +59,7 @@ func (m *monitor) refreshStatus(ctx context.Context) error {
 		m.options.Credentials.SetRevocations(status.Configuration.Revocations)
 		previous := m.getView()
 		next := buildView(status, m.options.Site, previous)
+		next.status = status
 		m.view.Store(next)
 		close(previous.replaced)
 		if len(next.sources) == 0 {

@@ -96,6 +96,12 @@ func (s *server) serveConnection(serverCtx context.Context, socket net.Conn) {
 
 	err := current.start(ctx, socket)
 	if err == nil {
+		go func() {
+			if refusal := current.awaitLossOfAccess(ctx); refusal != nil {
+				s.Logger.Warn("disconnecting a replica", "error", refusal)
+				cancel()
+			}
+		}()
 		err = current.serveCommands(ctx)
 		s.sessionSlots.Release(1)
 		current.logger.Info("replica disconnected", "reason", err)

@@ -56,8 +56,10 @@ func (e *sqlError) buildResponse(severity string) *pgproto3.ErrorResponse {
 // session is one client's connection.
 type session struct {
 	*server
-	logger *slog.Logger
-	conn   net.Conn
+	// awaitLossOfAccess is set once the replica is admitted. It returns the refusal, or nil when its context ends.
+	awaitLossOfAccess func(context.Context) error
+	logger            *slog.Logger
+	conn              net.Conn
 	// backend only receives, since its buffer for sending is not reused.
 	backend *pgproto3.Backend
 	// node answered the last command. Asking it again keeps the answers consistent.

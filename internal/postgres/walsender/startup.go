@@ -107,6 +107,13 @@ func (s *session) admitPeer(ctx context.Context, socket net.Conn, peer *pki.Iden
 	if err := s.Credentials.TrackPeer(socket, peer); err != nil {
 		return newError(stateInvalidAuthorization, "%v", err)
 	}
+	status := s.monitor.getView().status
+	if refusal, err := s.checkAccess(ctx, status, peer); err != nil {
+		return newError(stateCannotConnectNow, "cannot check the grants: %v", err)
+	} else if refusal != nil {
+		return newError(stateInvalidAuthorization, "%v", refusal)
+	}
+	s.awaitLossOfAccess = func(ctx context.Context) error { return s.awaitRefusal(ctx, status, peer) }
 	if !slices.Contains([]string{"true", "on", "yes", "1"}, strings.ToLower(replication)) {
 		return newError(stateFeatureNotSupported, "replication is %.20q, expected true: this server offers physical replication only", replication)
 	}

@@ -45,6 +45,8 @@ type source struct {
 
 // view is what one status says of the sources. It is immutable.
 type view struct {
+	// status is nil until the cluster has answered.
+	status  *admin.Status
 	logKind topology.LogKind
 	sources []source
 	// replaced is closed when there is a newer view.

@@ -90,6 +90,8 @@ var viewRules = map[Kind]rule[View]{
 	KindSetPolicy:     {OriginOperator, setPolicy},
 	KindPauseFailover: {OriginOperator, pauseFailover},
 	KindRevoke:        {OriginOperator, revokeCertificate},
+	KindGrantAccess:   {OriginOperator, grantAccess},
+	KindRevokeAccess:  {OriginOperator, revokeAccess},
 	KindTrustDisks:    {OriginOperator, appointBestLog},
 	KindAllowDataLoss: {OriginOperator, appointBestLog},
 
@@ -165,7 +167,7 @@ func (c *Configuration) refuseClusterChange(kind Kind) error {
 func (c *Change) IsClusterWide() bool {
 	switch c.Kind {
 	case KindAddWitness, KindRemoveWitness, KindPromoteWitness, KindReadmitWitness, KindPauseFailover, KindRevoke,
-		KindRebalance, KindFinishRebalance, KindFinishDrain, KindAdoptLogs, KindAbandonEpochs:
+		KindRebalance, KindFinishRebalance, KindFinishDrain, KindAdoptLogs, KindAbandonEpochs, KindGrantAccess, KindRevokeAccess:
 		return true
 	default:
 		return c.Kind == KindSetPolicy && c.Key == failureTimeoutKey

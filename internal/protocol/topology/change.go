@@ -49,6 +49,10 @@ const (
 	KindSkipArchive Kind = "skip_archive"
 	// KindRevoke adds Revocation.
 	KindRevoke Kind = "revoke"
+	// KindGrantAccess adds the rights of Grants.
+	KindGrantAccess Kind = "grant_access"
+	// KindRevokeAccess removes the rights of each of Grants from the grants of its name that its pattern includes.
+	KindRevokeAccess Kind = "revoke_access"
 	// KindTrustDisks appoints the best log among the commit set members that
 	// report, without waiting for the others.
 	KindTrustDisks Kind = "trust_disks"
@@ -146,6 +150,9 @@ func (k Kind) GetOrigin() Origin { return findRule(k).origin }
 // IsOverride reports whether the kind is an operator's forced appointment.
 func (k Kind) IsOverride() bool { return k == KindTrustDisks || k == KindAllowDataLoss }
 
+// ConcernsGrants reports whether the kind edits Cluster.Grants.
+func (k Kind) ConcernsGrants() bool { return k == KindGrantAccess || k == KindRevokeAccess }
+
 // IsRecovery reports whether the kind is one that the witnesses make of an override, after they have lost epochs.
 func (k Kind) IsRecovery() bool {
 	return k == KindAdopt || k == KindAdoptLogs || k == KindAbandonEpochs
@@ -182,6 +189,7 @@ type Change struct {
 	Retained   []ids.MemberID `json:"retained,omitempty"`
 	Until      time.Time      `json:"until,omitzero"`
 	Revocation Revocation     `json:"revocation,omitzero"`
+	Grants     []Grant        `json:"grants,omitempty"`
 
 	// IsMerged is Archive.IsSuspectedMerged.
 	IsMerged bool `json:"merged,omitempty"`

@@ -26,6 +26,8 @@ type Cluster struct {
 	IsRebalancing bool `json:"rebalancing,omitempty"`
 	// Revocations lists the certificates that every process refuses.
 	Revocations []Revocation `json:"revocations,omitempty"`
+	// Grants says which logs the certificates of clients reach.
+	Grants Grants `json:"grants,omitempty"`
 	// RemovedWitnesses names the latest removed witnesses, so that repeating a
 	// removal succeeds while a mistyped name is refused.
 	RemovedWitnesses []string `json:"removed_witnesses,omitempty"`

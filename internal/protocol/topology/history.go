@@ -9,6 +9,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
+// otherLogsPrefix starts the last part of a summary, if that names other logs.
+const otherLogsPrefix = "this concerns "
+
 // HistoryEntry records the change that created an epoch.
 type HistoryEntry struct {
 	Epoch   ids.Epoch `json:"epoch"`
@@ -28,11 +31,25 @@ func NewHistoryEntry(previous, current *View, change Change) HistoryEntry {
 	}
 	if change.Kind.IsRecovery() {
 		if change.Evidence != nil && change.Evidence.OtherLogs != "" {
-			parts = append(parts, "this concerns "+change.Evidence.OtherLogs)
+			parts = append(parts, otherLogsPrefix+change.Evidence.OtherLogs)
 		}
 		change.Evidence = nil // It may be a whole configuration.
 	}
 	return HistoryEntry{Epoch: current.Epoch, Term: current.Term, Change: change, Summary: strings.Join(parts, "; ")}
+}
+
+// OmitOtherLogs returns what a certificate that reaches only some logs may see of entries.
+func OmitOtherLogs(entries []HistoryEntry) (visible []HistoryEntry) {
+	for _, entry := range entries {
+		if entry.Change.Kind.IsRecovery() {
+			entry.Summary, _, _ = strings.Cut(entry.Summary, "; "+otherLogsPrefix)
+		}
+		if entry.Change.Kind.ConcernsGrants() {
+			entry.Summary, entry.Change.Grants, entry.Change.Reason = "changed the grants", nil, ""
+		}
+		visible = append(visible, entry)
+	}
+	return visible
 }
 
 func summarizeChange(previous, current *View, change Change) string {
@@ -111,6 +128,10 @@ func summarizeChange(previous, current *View, change Change) string {
 		return "attached the database at " + strings.Join(change.Database.Hosts, ", ")
 	case KindRevoke:
 		return fmt.Sprintf("revoked certificate %q", cmp.Or(change.Revocation.Serial, change.Revocation.Name))
+	case KindGrantAccess:
+		return summarizeGrants("granted %s on %s to %s", change.Grants)
+	case KindRevokeAccess:
+		return summarizeGrants("revoked %s on %s from %s", change.Grants)
 	case KindSetCommitSet:
 		return "set the commit set to " + strings.Join(current.ListCommitSetNames(), ", ")
 	case KindConfirmArchive:

@@ -24,6 +24,16 @@ func NewView(cluster *Cluster, configuration *Configuration) *View {
 	return &View{*cluster, *configuration}
 }
 
+// ExtractMembership returns the part of c by which a client finds and trusts the members, and nothing about the log's content.
+func (c *Configuration) ExtractMembership() Configuration {
+	return Configuration{
+		Cluster: c.Cluster, Log: c.Log, Name: c.Name, Epoch: c.Epoch, CreatedAt: c.CreatedAt, Term: c.Term,
+		CommitSet: c.CommitSet, Members: c.Members, Tombstones: c.Tombstones, Policy: NewPolicy(HistoryWindow{UntilTrim: true}),
+		ForcedTerm: c.ForcedTerm, ContinuedTerm: c.ContinuedTerm, EarlierForcedTerms: c.EarlierForcedTerms,
+		SkippedEpochCount: c.SkippedEpochCount, EpochClockOffset: c.EpochClockOffset, IsAdoption: c.IsAdoption,
+	}
+}
+
 // viewDocument is the configuration of the API, and the one that releases with a single record stored.
 // For ids.DefaultLog, it omits the fields of Cluster that follow from that log's record.
 type viewDocument struct {

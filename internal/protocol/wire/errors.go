@@ -51,7 +51,7 @@ const (
 	CodeRemoved
 	// CodeMalformed: the request is not a valid encoding.
 	CodeMalformed
-	// CodeForbidden: the certificate's role does not permit the request.
+	// CodeForbidden: the certificate's role or grants do not permit the request.
 	CodeForbidden
 	// CodeWrongCluster: the peer belongs to another cluster.
 	CodeWrongCluster
