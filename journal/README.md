@@ -64,6 +64,7 @@ has the current figures.
 | [witness-recovery-of-many-logs](witness-recovery-of-many-logs.md) | How do witnesses that have lost epochs get back logs that were changed, moved, created or deleted? |
 | **Connections** | |
 | [tls](tls.md) | What do 3,000 simultaneous handshakes cost, and what goes ahead of them? |
+| [grants](grants.md) | Which logs does a certificate reach, and what does it learn of the others? |
 | [learned-revocations](learned-revocations.md) | How do clients learn of revocations, and when must an authority not sign? |
 | [certificates](certificates.md) | Where does an identity live, and how is it renewed and revoked? |
 | [authority](authority.md) | Who may speak for the cluster? |

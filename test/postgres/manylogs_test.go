@@ -25,6 +25,7 @@ func listPinnedSettings(logName string) []string {
 // attachDatabase makes the data directory that has the log's name the log's database, and takes the backup NAME-backup.
 func (f *fixture) attachDatabase(logName string, setUp func(*server)) *server {
 	f.t.Helper()
+	f.cluster.MustRun("", "access", "grant", "restore", "--log", "*", "--rights", "read") // That is the name in reader/context.toml.
 	primary := f.startServer(logName, listPinnedSettings(logName)...).awaitWritable()
 	output := f.cluster.MustRun("", "postgres", "attach", "--log", logName, "--host", primary.getAddress(), "--user", "postgres", "--wait")
 	_, name, _ := strings.Cut(listPinnedSettings(logName)[0], "=")

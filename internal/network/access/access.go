@@ -19,11 +19,15 @@ type Caller struct {
 
 // NewCaller returns peer under the grants of configuration, which is nil if the process knows none.
 func NewCaller(peer *pki.Identity, configuration *topology.View) Caller {
-	caller := Caller{Role: peer.Role, Name: peer.Name}
+	return Caller{Role: peer.Role, Name: peer.Name}.WithGrantsOf(configuration)
+}
+
+// WithGrantsOf returns c with the grants of configuration, unless that is nil.
+func (c Caller) WithGrantsOf(configuration *topology.View) Caller {
 	if configuration != nil {
-		caller.Grants = configuration.Grants
+		c.Grants = configuration.Grants
 	}
-	return caller
+	return c
 }
 
 // GetRoleRights returns the most that a grant can give to role. A monitor's topology.RightRead covers only the status.

@@ -46,7 +46,7 @@ func (a *clusterAPI) checkAccess(request *http.Request, selector logSelector, ri
 	} else if configuration == nil {
 		return wire.NewError(wire.CodeUnavailable, "%s knows no configuration yet", a.name)
 	}
-	if refusal := access.NewCaller(new(getIdentity(request)), configuration).Check(selector.name, right); refusal != nil {
+	if refusal := getCaller(request).WithGrantsOf(configuration).Check(selector.name, right); refusal != nil {
 		return refusal
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -52,7 +51,7 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 		return wire.NewError(wire.CodeMalformed, "batch has no records")
 	}
 	// The body may have taken long, so the grants may have changed.
-	caller := access.NewCaller(new(getIdentity(request)), a.cluster.self.GetConfiguration())
+	caller := getCaller(request).WithGrantsOf(a.cluster.self.GetConfiguration())
 	if refusal := caller.Check(a.logName, topology.RightAppend); refusal != nil {
 		return refusal
 	}

@@ -37,14 +37,12 @@ type progressBody struct {
 	err      error
 }
 
-// watchBodyProgress returns request with a progressBody.
-func watchBodyProgress(writer http.ResponseWriter, request *http.Request) *http.Request {
+// watchBodyProgress gives request, a copy of original, a progressBody.
+func watchBodyProgress(writer http.ResponseWriter, original, request *http.Request) {
 	// This also covers a body that no handler reads, which net/http drains. It clears the
 	// deadline at the end of the body.
 	renewReadDeadline(writer)
-	watched := new(*request)
-	watched.Body = &progressBody{Closer: request.Body, writer: writer, original: request, request: watched}
-	return watched
+	request.Body = &progressBody{Closer: original.Body, writer: writer, original: original, request: request}
 }
 
 func (b *progressBody) Read(buffer []byte) (byteCount int, _ error) {

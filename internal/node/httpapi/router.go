@@ -41,17 +41,23 @@ func newRouter(self clusterMember, routes []route) http.Handler {
 	mux := http.NewServeMux()
 	for pattern, candidates := range routesByPath {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			if err := dispatchRequest(self, candidates, writer, request); err != nil {
+			if err := dispatchRequest(candidates, writer, request); err != nil {
 				writeError(writer, request, err)
 			}
 		})
 	}
 	mux.HandleFunc("/", refusePath)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return http.HandlerFunc(func(writer http.ResponseWriter, original *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
+		identity, err := pki.IdentifyPeer(original.TLS)
+		request := original.WithContext(access.WithCaller(original.Context(), access.NewCaller(&identity, self.GetConfiguration())))
 		if request.ContentLength != 0 {
-			request = watchBodyProgress(writer, request)
+			watchBodyProgress(writer, original, request)
+		}
+		if err != nil {
+			writeError(writer, request, wire.NewError(wire.CodeForbidden, "cannot identify the client: %v", err))
+			return
 		}
 		// ServeMux would redirect a path such as //v1/records, and curl --fail
 		// takes a redirect for a success.
@@ -71,19 +77,15 @@ func refusePath(writer http.ResponseWriter, request *http.Request) {
 	})
 }
 
-func dispatchRequest(self clusterMember, candidates []route, writer http.ResponseWriter, request *http.Request) error {
+func dispatchRequest(candidates []route, writer http.ResponseWriter, request *http.Request) error {
 	index := slices.IndexFunc(candidates, func(candidate route) bool { return candidate.method == request.Method })
 	if index < 0 {
 		return refuseMethod(candidates, writer, request)
 	}
-	selected := candidates[index]
-	identity, err := pki.IdentifyPeer(request.TLS)
-	if err != nil {
-		return wire.NewError(wire.CodeForbidden, "cannot identify the client: %v", err)
-	}
-	if selected.role != roleAny && !identity.Role.Permits(selected.role) {
+	selected, caller := candidates[index], getCaller(request)
+	if selected.role != roleAny && !caller.Role.Permits(selected.role) {
 		return wire.NewError(wire.CodeForbidden, "%s %s requires role %s, but certificate %q has role %s",
-			selected.method, selected.path, selected.role, identity.Name, identity.Role)
+			selected.method, selected.path, selected.role, caller.Name, caller.Role)
 	}
 	// Below HTTP/1.1, net/http ignores and removes Transfer-Encoding, so the body's framing cannot be verified.
 	if request.Method != http.MethodGet && !request.ProtoAtLeast(1, 1) {
@@ -96,8 +98,7 @@ func dispatchRequest(self clusterMember, candidates []route, writer http.Respons
 			return wire.NewError(wire.CodeMalformed, "header %s is repeated: %.100q", name, values)
 		}
 	}
-	caller := access.NewCaller(&identity, self.GetConfiguration())
-	return selected.handle(writer, request.WithContext(access.WithCaller(request.Context(), caller)))
+	return selected.handle(writer, request)
 }
 
 func refuseMethod(candidates []route, writer http.ResponseWriter, request *http.Request) error {
@@ -116,6 +117,6 @@ func refuseMethod(candidates []route, writer http.ResponseWriter, request *http.
 
 // getIdentity returns the client of a request that the router has admitted.
 func getIdentity(request *http.Request) pki.Identity {
-	identity, _ := pki.IdentifyPeer(request.TLS) // dispatchRequest has checked the error.
+	identity, _ := pki.IdentifyPeer(request.TLS) // The router has checked the error.
 	return identity
 }
