@@ -17,7 +17,7 @@ by the code that already does that for the record, and nothing new can be lost.
 The record is a map of name, pattern and rights, which is replaced and never edited. An epoch that leaves it alone shares the map, so cloning and
 comparing the record cost nothing more. A name stays after its last grant, or it would regain `default`.
 
-**Size.** FIGURES
+**Size.** The record travels whole with each epoch of `default`, so the count of grants is bounded.
 
 HTTP responses never have the grants, except to a witness that restores the record from a node. With them, each of 3,000 clients would have fetched
 all 3,000 grants to find its log, and seen the names of the others.
