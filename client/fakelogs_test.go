@@ -125,10 +125,14 @@ func (h *fakeHost) serveConfiguration(writer http.ResponseWriter, request *http.
 		records = &h.logs.committed
 	}
 	reply, isKnown := records.Load(request.PathValue("name"))
-	if isLinearizable && h.logs.lacksQuorum.Load() {
+	switch {
+	case isLinearizable && h.logs.lacksQuorum.Load():
 		writer.WriteHeader(http.StatusServiceUnavailable)
 		reply = errorReply{wire.CodeUnavailable.String(), "no quorum"}
-	} else if !isKnown {
+	case !isKnown && !isLinearizable:
+		writer.WriteHeader(http.StatusMisdirectedRequest)
+		reply = errorReply{wire.CodeNoReplica.String(), "no record of the log"}
+	case !isKnown:
 		writer.WriteHeader(http.StatusNotFound)
 		reply = errorReply{wire.CodeUnknownLog.String(), "no such log"}
 	}

@@ -52,6 +52,9 @@ func (c *cluster) fetchLog(ctx context.Context, log *boundLog, server Endpoint, 
 	if response.StatusCode != http.StatusOK {
 		reply := errorReply{Message: "status " + response.Status}
 		_ = json.Unmarshal(body, &reply) // The status remains as the message.
+		if reply.Code == wire.CodeNoReplica.String() && !isLinearizable {
+			return nil, wire.NewError(wire.CodeUnknownLog, "%s", reply.Message)
+		}
 		return nil, reply.convertToError(response.StatusCode)
 	}
 	configuration := new(topology.View)

@@ -28,6 +28,8 @@ type catalog struct {
 	historyBytes [historyClassCount]int
 	names        map[string]ids.LogID
 	deleted      map[ids.LogID]*deletedLog
+	// deletedByName has the latest of DeletedLogs with each name.
+	deletedByName map[string]*deletedLog
 	// deletedByRequest has each of DeletedLogs under the requests that created and deleted it.
 	deletedByRequest map[namedRequest]*deletedLog
 	// inventories holds, by node, the logs of which that is a member.
@@ -41,6 +43,8 @@ type deletedLog struct {
 	Log             ids.LogID     `json:"log"`
 	Name            string        `json:"name"`
 	CreationRequest ids.RequestID `json:"creation_request_id,omitempty"`
+	// CommitSet names the nodes of the last one.
+	CommitSet []string `json:"commit_set,omitempty"`
 	// Entry is that of the deletion.
 	Entry topology.HistoryEntry `json:"entry"`
 }
@@ -57,6 +61,7 @@ func (s *state) buildIndexes() {
 	}
 	s.names, s.inventories = map[string]ids.LogID{}, map[string]*wire.Inventory{}
 	s.deleted, s.deletedByRequest = map[ids.LogID]*deletedLog{}, map[namedRequest]*deletedLog{}
+	s.deletedByName = map[string]*deletedLog{}
 	for _, log := range s.Logs {
 		s.indexLog(log.Configuration)
 		s.countHistory(log, 1)
@@ -77,7 +82,7 @@ func (s *state) indexLog(record *topology.Configuration) {
 }
 
 func (s *state) indexDeletedLog(deleted *deletedLog) {
-	s.deleted[deleted.Log] = deleted
+	s.deleted[deleted.Log], s.deletedByName[deleted.Name] = deleted, deleted
 	s.deletedByRequest[namedRequest{deleted.CreationRequest, deleted.Name}] = deleted
 	s.deletedByRequest[namedRequest{deleted.Entry.Change.Request, deleted.Name}] = deleted
 }
@@ -146,7 +151,9 @@ func (s *state) putLog(record *topology.Configuration, entry topology.HistoryEnt
 		if previous != nil {
 			s.countHistory(log, -1)
 		}
-		s.deleteLog(&deletedLog{Log: record.Log, Name: record.Name, CreationRequest: log.CreationRequest, Entry: entry})
+		s.deleteLog(&deletedLog{
+			Log: record.Log, Name: record.Name, CreationRequest: log.CreationRequest, CommitSet: record.ListCommitSetNames(), Entry: entry,
+		})
 		return
 	}
 	log.Configuration, log.recordBytes, s.Logs[record.Log] = record, 0, log
@@ -162,6 +169,9 @@ func (s *state) deleteLog(deleted *deletedLog) {
 		oldest := s.DeletedLogs[0]
 		s.DeletedLogs = s.DeletedLogs[1:]
 		delete(s.deleted, oldest.Log)
+		if s.deletedByName[oldest.Name] == oldest {
+			delete(s.deletedByName, oldest.Name)
+		}
 		delete(s.deletedByRequest, namedRequest{oldest.CreationRequest, oldest.Name})
 		delete(s.deletedByRequest, namedRequest{oldest.Entry.Change.Request, oldest.Name})
 	}

@@ -87,10 +87,8 @@ func (c *Core) ResolveLog(name string, id ids.LogID) (*topology.View, error) {
 		if found := c.FindLog(name); found != nil {
 			return found, nil
 		}
-		for _, deleted := range slices.Backward(c.replica.DeletedLogs) {
-			if deleted.Name == name {
-				return nil, &unknownLogError{fmt.Sprintf("log %s was deleted at %s", name, deleted.Entry.Change.Time.Format(time.RFC3339)), true}
-			}
+		if deleted := c.replica.deletedByName[name]; deleted != nil {
+			return nil, &unknownLogError{fmt.Sprintf("log %s was deleted at %s", name, deleted.Entry.Change.Time.Format(time.RFC3339)), true}
 		}
 		return nil, &unknownLogError{message: fmt.Sprintf("no log is named %s; `epochlog log list` shows the logs", name)}
 	}
@@ -122,7 +120,13 @@ func (s *Server) ListLogs() []*topology.View { return queryCore(s, s.core.captur
 // ReadLog returns the newest committed records of the log name, by a linearizable read.
 // Its error refuses a malformed name, or matches ErrUnknownLog or ErrUnavailable.
 func (s *Server) ReadLog(ctx context.Context, name string) (*topology.View, error) {
-	return readCore(ctx, s, func() (*topology.View, error) { return s.core.ResolveLog(name, ids.DefaultLog) })
+	found, err := readCore(ctx, s, func() (*topology.View, error) { return s.core.ResolveLog(name, ids.DefaultLog) })
+	if errors.Is(err, ErrLogDeleted) {
+		waiting, cancel := context.WithTimeout(ctx, readDeletionTimeout)
+		defer cancel()
+		err = cmp.Or(s.waitForName(waiting, name), err)
+	}
+	return found, err
 }
 
 // ReadLogs is ListLogs after a linearizable read. Every error matches ErrUnavailable.

@@ -178,7 +178,16 @@ func (s *Server) Submit(ctx context.Context, request Request) (Result, error) {
 }
 
 // SubmitAll is Submit for many requests, which share Raft entries. Each succeeds or fails by itself.
+// A creation must follow its dry run, which waits for a pending deletion of that name.
 func (s *Server) SubmitAll(ctx context.Context, requests []Request) []Outcome {
+	outcomes := s.decideRequests(ctx, requests)
+	for index := range outcomes {
+		outcomes[index] = s.delayOutcome(ctx, &requests[index], outcomes[index])
+	}
+	return outcomes
+}
+
+func (s *Server) decideRequests(ctx context.Context, requests []Request) []Outcome {
 	outcomes := make(chan []Outcome, 1)
 	var cancel func()
 	// If the disk fails, the server's lifetime ends and cancel reports the outcome.

@@ -95,6 +95,8 @@ func TestHTTPServesEachLogAndNeverItsSuccessor(t *testing.T) {
 	require.Equal(t, "deleted", call("east-1", "GET", path+"/records", "").expect(t, 404, "unknown_log").Deleted, true)
 
 	_, primary = create()
+	call("witness-1", "DELETE", path, "").expect(t, 400, "malformed")
+	call("witness-1", "POST", path+"/trim", `{"offset": 0, "request_id": "retried"}`).expect(t, 400, "malformed")
 	call(primary, "POST", retry, record).expect(t, 409, "wrong_log")
 	call(primary, "POST", path+"/records?after="+cursor, record).expect(t, 409, "wrong_log")
 	call(primary, "GET", path+"/records?from=0&previous_cluster="+suffix, "").expect(t, 409, "wrong_log")

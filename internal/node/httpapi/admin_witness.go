@@ -117,6 +117,11 @@ func (a *witnessAdminAPI) executeChange(selector logSelector, writer http.Respon
 	if change.Log != ids.DefaultLog && change.Log != log {
 		return wire.NewError(wire.CodeMalformed, "the body has log %d, but the path names the log %q, whose ID is %d", change.Log, selector.name, log)
 	}
+	// A retry that has only the name could reach the next log of that name, whose history lacks the request ID.
+	if !selector.isDefault() && selector.id == nil && !change.DryRun && (change.Kind == topology.KindDeleteLog || change.Request != "") {
+		return wire.NewError(wire.CodeMalformed, "a deletion, and a change with a request_id, need the query parameter log_id, "+
+			"so that no retry reaches a later log of that name; the log %q has log_id=%d", selector.name, log)
+	}
 	change.Log = log
 	setLogIDHeader(writer, log)
 	outcome, err := client.ExecuteChange(ctx, a.server, change)

@@ -275,7 +275,7 @@ paths:
       x-served-by: [node, witness]
       parameters:
         - {name: log, in: path, required: true, schema: {type: string}}
-        - {name: log_id, in: query, schema: {type: integer, format: int64}, description: Delete only the log with this ID.}
+        - {name: log_id, in: query, schema: {type: integer, format: int64}, description: The ID of the log. Only a dry run may omit it.}
         - {name: dry_run, in: query, schema: {type: boolean}}
         - {name: if_epoch, in: query, schema: {type: integer, format: int64}}
         - {name: reason, in: query, schema: {type: string}}

@@ -1,0 +1,94 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+// A commit set saves appends without the witnesses, so a committed deletion is pending until one of its members has acknowledged
+// it. Until then no caller learns that the log is gone, and no log gets its name. See journal/bugs/bug-deleted-log-acknowledges.md.
+const (
+	deletionPollInterval = 10 * time.Millisecond
+	// readDeletionTimeout lets a read name the cause before its caller gives up.
+	readDeletionTimeout = 500 * time.Millisecond
+)
+
+// checkPendingDeletion returns an error that matches ErrUnavailable if the commit set of deleted, which may be nil, can still save an append.
+// A node that has left the cluster cannot acknowledge, and so does not count.
+func (s *state) checkPendingDeletion(deleted *deletedLog) error {
+	if deleted == nil {
+		return nil
+	}
+	var unaware []string
+	for _, name := range deleted.CommitSet {
+		if _, isPending := s.Removals[name][deleted.Log]; isPending {
+			unaware = append(unaware, name)
+		} else if s.Cluster.FindNode(name) != nil {
+			return nil
+		}
+	}
+	if len(unaware) == 0 {
+		return nil
+	}
+	return &pendingDeletionError{outcome: ErrUnavailable, message: fmt.Sprintf(
+		"the deletion of log %s is committed, but none of %s has confirmed it, so they may still acknowledge appends; "+
+			"start or reconnect one of them, or remove them all from the cluster", deleted.Name, strings.Join(unaware, ", "))}
+}
+
+// waitForDeletion returns the error of checkPendingDeletion if ctx ends first.
+func (s *Server) waitForDeletion(ctx context.Context, find func(*state) *deletedLog) error {
+	for {
+		err := queryCore(s, func() error {
+			if s.core.replica == nil {
+				return nil
+			}
+			return s.core.replica.checkPendingDeletion(find(s.core.replica.state))
+		})
+		if err == nil || s.lifetime.Err() != nil || wait.Sleep(ctx, deletionPollInterval) != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) waitForName(ctx context.Context, name string) error {
+	return s.waitForDeletion(ctx, func(current *state) *deletedLog { return current.deletedByName[name] })
+}
+
+// delayOutcome returns outcome once it reveals no pending deletion, or a failure if ctx ends first.
+func (s *Server) delayOutcome(ctx context.Context, request *Request, outcome Outcome) Outcome {
+	var err error
+	switch kind := request.Change.Kind; {
+	case kind == topology.KindCreateLog:
+		if outcome.Err == nil {
+			err = s.waitForName(ctx, request.Change.Name)
+		}
+	case kind != topology.KindDeleteLog && !errors.Is(outcome.Err, ErrLogDeleted):
+	case request.LogName != "":
+		err = s.waitForName(ctx, request.LogName)
+	default:
+		err = s.waitForDeletion(ctx, func(current *state) *deletedLog { return current.deleted[request.Change.Log] })
+	}
+	switch {
+	case err == nil:
+		return outcome
+	case request.DryRun || outcome.Err != nil && !errors.Is(outcome.Err, ErrOutcomeUnknown):
+		return Outcome{Err: err}
+	default:
+		return Outcome{Err: &pendingDeletionError{outcome: ErrOutcomeUnknown, message: err.Error()}}
+	}
+}
+
+// pendingDeletionError is ErrUnavailable or ErrOutcomeUnknown with another text.
+type pendingDeletionError struct {
+	outcome error
+	message string
+}
+
+func (e *pendingDeletionError) Error() string { return e.message }
+func (e *pendingDeletionError) Unwrap() error { return e.outcome }
