@@ -112,6 +112,7 @@ has the current figures.
 | [history-sweep](history-sweep.md) | What did 100,000 seeds find in the account of history? |
 | [seeded-operator](seeded-operator.md) | What do careless commands between faults lose, on real processes? |
 | [history-checker](history-checker.md) | How are the histories of real processes checked in bounded memory? |
+| [many-logs-harness](many-logs-harness.md) | How do the fault harness and the load generator check many logs? |
 | [mixed-fault-harness](mixed-fault-harness.md) | How does the fault harness mix sizes, share clients and vary retention? |
 | [exceptions-to-promises](exceptions-to-promises.md) | Which qualifications in the guarantees narrowed a promise, and which only define it? |
 | [independent-check](independent-check.md) | Do the promises hold for Go, HTTP and PostgreSQL clients, and over a soak? |
@@ -189,6 +190,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [One flipped bit made a whole segment `released`](bugs/bug-damaged-last-copy-is-released.md)
 - [Damage to unsaved log disqualified the only log with every saved record](bugs/bug-damaged-log-is-skipped-whole.md)
 - [The primary understated a standby's lag by the delay of its acknowledgement](bugs/bug-delayed-ack-hides-lag.md)
+- [A log acknowledged appends after its deletion had returned](bugs/bug-deleted-log-acknowledges.md)
 - [A deleted suspect marker made a damaged object count as intact](bugs/bug-deleted-marker-ends-failure.md)
 - [A moment without free file descriptors could stop a node](bugs/bug-descriptor-shortage.md)
 - [A detached receiver's outdated exception makes the fence refuse](bugs/bug-detached-receiver-keeps-corrected-exception.md)
@@ -238,6 +240,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`status` did not name the full disk of an appointee](bugs/bug-full-disk-of-appointee.md)
 - [A full volume hung writes, stopped every read, or stopped a start](bugs/bug-full-volume.md)
 - [A shorter window gave up a damaged last copy without a refusal](bugs/bug-guard-misses-damaged-copy.md)
+- [An idle handle never learned that its log was deleted](bugs/bug-handle-misses-deletion.md)
 - [Every new primary repeated a finished handover](bugs/bug-handover-repeats.md)
 - [Five ways to give up a copy before another was verified](bugs/bug-handover-skips-verification.md)
 - [`faults run` blamed a standby change for a wait that began before it](bugs/bug-harness-blames-change-for-earlier-wait.md)
@@ -373,6 +376,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A cluster that was restored from the archive could start at offset 0](bugs/bug-restored-cluster-starts-empty.md)
 - [A resumed read failed as lagging, or hung](bugs/bug-resumed-read-is-lagging.md)
 - [A repeated restore deleted a running database](bugs/bug-resumed-restore-deletes-database.md)
+- [A retry by name could delete or trim the next log of that name](bugs/bug-retry-reaches-next-log.md)
 - [A returning site undid an override](bugs/bug-returning-site-undoes-override.md)
 - [A reused address stopped the discovery through witnesses](bugs/bug-reused-address.md)
 - [A reused sequence was acknowledged, and its records were dropped](bugs/bug-reused-sequence-is-saved.md)

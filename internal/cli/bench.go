@@ -23,7 +23,7 @@ func newBenchCommand() *cobra.Command {
 	bursts := bench.DefaultBursts
 	var verifyNode string
 	var hasTimeline, isBursty bool
-	var clientCount int
+	var clientCount, logCount int
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Offer load, measure latency, and read every record back",
@@ -37,16 +37,24 @@ With --bursty, each period has a burst of rate and a burst of record size, and
 --rate is the mean. Any --burst-* flag implies it. --large-writers run in closed
 loops beside the other load, and have figures of their own.
 
+With --logs, it creates the logs bench-1, bench-2 and so on, unless they exist,
+and spreads the writers over the first --active-logs of them, through handles.
+The busiest 100 and the quiet rest each have their own latency.
+
 The records stay in the log, so don't run this against an application's log.
 The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 		Example: `  epochlog bench --rate 40000 --connections 3000 --size wal --skew 1
   epochlog bench --connections 4 --depth 32 --batch 256 --size 100
   epochlog bench --rate 40000 --connections 3000 --clients 8 --bursty
-  epochlog bench --rate 1000 --connections 10 --size 100 --large-writers 64`,
+  epochlog bench --rate 1000 --connections 10 --size 100 --large-writers 64
+  epochlog bench --rate 20000 --logs 3000 --active-logs 1200 --log-skew 1.2`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.Connections < 1 || options.Depth < 1 || options.BatchSize < 1 {
 				return newUsageError("--connections, --depth and --batch must be at least 1")
+			}
+			if err := completeLogOptions(command, &options, logCount); err != nil {
+				return err
 			}
 			if clientCount < 0 || clientCount > options.Connections {
 				return newUsageError("--clients is %d, expected 1 to --connections, %d", clientCount, options.Connections)
@@ -60,13 +68,16 @@ The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 			if err := options.Validate(); err != nil {
 				return withExitStatus(exitUsage, err)
 			}
-			return runBench(command, options, clientCount, verifyNode, hasTimeline)
+			return runBench(command, options, clientCount, logCount, verifyNode, hasTimeline)
 		},
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.Rate, "rate", 0, "records to offer each second (default: a closed loop)")
 	flags.IntVar(&options.Connections, "connections", 1, "number of writers, each with its own client and connection unless --clients is given")
 	flags.IntVar(&clientCount, "clients", 0, "number of clients for the writers to share")
+	flags.IntVar(&logCount, "logs", 0, "number of logs to create and use, instead of the one of --log")
+	flags.IntVar(&options.ActiveLogs, "active-logs", 0, "number of --logs that get load, each from at least one writer (default: all)")
+	flags.Float64Var(&options.LogSkew, "log-skew", 0, "Zipf exponent of the active logs' shares of the load")
 	flags.BoolVar(&isBursty, "bursty", false, "add bursts of rate and of record size")
 	flags.Var((*units.Duration)(&bursts.Period), "burst-period", "time from one burst of a kind to the next")
 	flags.Var((*units.Duration)(&bursts.Length), "burst-length", "duration of each burst")
@@ -91,7 +102,7 @@ The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 	return command
 }
 
-func runBench(command *cobra.Command, options bench.Options, clientCount int, verifyNode string, hasTimeline bool) error {
+func runBench(command *cobra.Command, options bench.Options, clientCount, logCount int, verifyNode string, hasTimeline bool) error {
 	clientOptions, err := loadClientOptions(command)
 	if err != nil {
 		return err
@@ -107,13 +118,20 @@ func runBench(command *cobra.Command, options bench.Options, clientCount int, ve
 	}
 	defer target.Close()
 	target.ReadOptions.Node = verifyNode
+	var loaded bench.Target = target
+	if logCount > 0 {
+		if err := createBenchLogs(command, logCount, options.Timeout); err != nil {
+			return err
+		}
+		clientCount, loaded = cmp.Or(clientCount, min(options.Connections, defaultLogsClientCount)), target.ForLogs(options)
+	}
 	if clientCount > 0 {
 		target.ShareClients(options.Connections, clientCount)
 	}
 	options.OnStart = func() {
 		printProgress(command, "Offering load; connections: %d.", cmp.Or(clientCount, options.Connections)+options.LargeWriters)
 	}
-	report, err := bench.Run(command.Context(), options, target)
+	report, err := bench.Run(command.Context(), options, loaded)
 	if report == nil {
 		return err
 	}
@@ -152,6 +170,9 @@ func writeBenchReport(output io.Writer, report *bench.Report) {
 	}
 	fmt.Fprintf(output, "Throughput  %.0f records/s, %.1f MB/s, over %.1f s\n", report.RecordsPerSecond, report.MegabytesPerSecond, report.Seconds)
 	fmt.Fprintf(output, "Latency     %s\n", describeLatency(report.Latency))
+	if report.Logs != nil {
+		writeLogsReport(output, report.Logs)
+	}
 	if report.ScheduleDelay.MaxMs > 0 {
 		fmt.Fprintf(output, "Late start  %s (part of the latency)\n", describeLatency(report.ScheduleDelay))
 	}

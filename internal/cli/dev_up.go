@@ -48,7 +48,7 @@ func newDevUpCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runDevUp(command, flags) },
 	}
-	command.Flags().StringVar(&flags.topology, "topology", "birchmoor", "birchmoor, small or a topology `file`")
+	command.Flags().StringVar(&flags.topology, "topology", "birchmoor", "birchmoor, estate, small or a topology `file`")
 	command.Flags().Var(&flags.historyBytes, "history-bytes", "saved log that each node keeps")
 	command.Flags().BoolVarP(&flags.detach, "detach", "d", false, "run in the background, and return when the cluster is writable")
 	command.Flags().BoolVar(&flags.directLocal, "direct-local", false, "bypass the link emulator inside each site, for benchmarks")

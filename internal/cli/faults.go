@@ -28,6 +28,7 @@ type harnessFlags struct {
 	topology          string
 	historyBytes      units.Bytes
 	sharedWriters     int
+	logCount          int
 	maxRecordBytes    units.Bytes
 }
 
@@ -53,19 +54,20 @@ func (f *harnessFlags) addLoadFlags(command *cobra.Command, rate, connections in
 func (f *harnessFlags) addMixFlags(command *cobra.Command) {
 	f.maxRecordBytes = 16 << 20
 	command.Flags().Lookup("rate").Usage = "records per second from --connections"
+	command.Flags().IntVar(&f.logCount, "logs", 1, "number of logs, with default; the others together get as much load again")
 	command.Flags().IntVar(&f.sharedWriters, "shared-writers", 2000, "number of further goroutines that share two clients")
 	command.Flags().Var(&f.maxRecordBytes, "max-record-bytes", "largest size in the mix of records (0: all have 1 KiB)")
 }
 
 func (f *harnessFlags) addClusterFlags(command *cobra.Command) {
 	f.historyBytes = 256 << 20
-	command.Flags().StringVar(&f.topology, "topology", "birchmoor", "birchmoor, small or a topology `file`")
+	command.Flags().StringVar(&f.topology, "topology", "birchmoor", "birchmoor, estate, small or a topology `file`")
 	command.Flags().Var(&f.historyBytes, "history-bytes", "saved log that each node keeps")
 }
 
 func (f *harnessFlags) getSessionOptions(contextPath string) faults.Options {
 	return faults.Options{
-		ContextPath: contextPath, Directory: f.directory, Rate: f.rate, Connections: f.connections,
+		ContextPath: contextPath, Directory: f.directory, Rate: f.rate, Connections: f.connections, LogCount: f.logCount,
 		RecordBytes: experiment.RecordBytes, MaxRecordBytes: int(f.maxRecordBytes), SharedWriters: f.sharedWriters,
 	}
 }
@@ -87,7 +89,8 @@ func newFaultsRunCommand() *cobra.Command {
 		Use:   "run",
 		Short: "Inject seeded faults into a temporary cluster, and check every promise",
 		Long: "Start a temporary cluster under a mixed load, then kill, pause, partition, slow, wipe and roll back its processes\n" +
-			"and change its membership and retention. Every call and result is checked. The exit status is 1 on a violation.",
+			"and change its membership and retention. With --logs, also delete, create and move logs meanwhile.\n" +
+			"Every call and result is checked. The exit status is 1 on a violation.",
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("seed") {
 				schedule.Seed = uint64(rand.Uint32())
@@ -164,6 +167,7 @@ func writeVerdicts(output io.Writer, report *history.Report) {
 	fmt.Fprintf(output, "Appends: %d saved, %d refused, %d unknown, %d conflicts. Records read: %d (%d were released unread).\n",
 		report.Saved, report.Refused, report.Unknown, report.Conflicts, report.RecordsRead, report.ReleasedUnread)
 	fmt.Fprintf(output, "Of these, over HTTP: %d appends with %d retries, and %d records read.\n", report.HTTPAppends, report.HTTPRetries, report.HTTPRecordsRead)
+	fmt.Fprintf(output, "Logs: %d, of which %d were deleted.\n", report.Logs, report.DeletedLogs)
 	fmt.Fprintf(output, "Queries of the saved offset: %d. Process faults: %d. Epochs: %d. Failovers: %d.\n\n",
 		report.SavedOffsetQueries, report.Faults, report.Epochs, report.Failovers)
 	rows := [][]string{{"", "PROMISE", "CHECKS", "RESULT"}}

@@ -152,10 +152,10 @@ func TestWALSizes(t *testing.T) {
 }
 
 func TestShares(t *testing.T) {
-	if actual := newShares(3000, 1)[0]; math.Abs(actual-0.1165) > 0.001 {
+	if actual := newShares(Options{Connections: 3000, Skew: 1})[0]; math.Abs(actual-0.1165) > 0.001 {
 		t.Errorf("the busiest connection's share is %g, expected 0.1165", actual)
 	}
-	if actual := newShares(4, 0).findConnection(0.99); actual != 3 {
+	if actual := newShares(Options{Connections: 4}).findConnection(0.99); actual != 3 {
 		t.Errorf("the last share belongs to connection %d, expected 3", actual)
 	}
 }

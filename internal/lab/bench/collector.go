@@ -45,13 +45,15 @@ type collector struct {
 	timelineSaved, timelineFailed        int64
 	lastEnd, worstPause, intervalStall   time.Duration
 	firstErr                             error
+	// logs is nil without Options.ActiveLogs.
+	logs *logCollector
 }
 
 func newCollector(options Options) *collector {
 	connectionCount := options.Connections + options.LargeWriters
 	return &collector{
 		options: options, ledgers: make([]ledger, connectionCount), lastSavedTimes: make([]time.Duration, connectionCount),
-		latencies: newHistogram(), intervalLatencies: newHistogram(), delays: newHistogram(),
+		latencies: newHistogram(), intervalLatencies: newHistogram(), delays: newHistogram(), logs: newLogCollector(options.ActiveLogs),
 	}
 }
 
@@ -122,6 +124,9 @@ func (c *collector) count(outcome *sample) {
 	if outcome.due >= c.options.Warmup {
 		c.worstPause = max(c.worstPause, latency)
 		c.delays.record(outcome.delay)
+		if c.logs != nil {
+			c.logs.record(c.options.getLogIndex(outcome.first.connection), latency, outcome.err == nil)
+		}
 		if outcome.err == nil {
 			c.latencies.record(latency)
 		}
@@ -132,6 +137,9 @@ func (c *collector) buildReport(start time.Time) *Report {
 	report := c.report
 	report.Start, report.Latency, report.WorstPauseMs = start, c.latencies.summarize(), toMilliseconds(c.worstPause)
 	report.ScheduleDelay = c.delays.summarize()
+	if c.logs != nil {
+		report.Logs = c.logs.buildReport()
+	}
 	period := c.lastEnd - c.options.Warmup
 	if c.options.Rate > 0 {
 		// The last append of an open loop stands for the gap that follows it too.

@@ -68,7 +68,7 @@ func (o *operation) record(offset uint64, err error) time.Duration {
 // of its last, so the generator adds no thread hand-off.
 func (r *run) runClosedLoop() {
 	connectionCount, slotCount := r.options.Connections, r.options.Connections*r.options.Depth
-	connectionShares := newShares(connectionCount, r.options.Skew)
+	connectionShares := newShares(r.options)
 	for slot := range slotCount {
 		// Every connection has one slot, and the rest follow the skew.
 		index := slot
@@ -108,7 +108,7 @@ func (r *run) runOpenLoop() {
 	if r.options.Polls {
 		schedulerCount = (schedulerCount + 1) / 2 // None of their time goes to sleeping and waking.
 	}
-	connectionShares := newShares(r.options.Connections, r.options.Skew)
+	connectionShares := newShares(r.options)
 	var pool sync.Pool
 	pool.New = func() any {
 		o := &operation{run: r}

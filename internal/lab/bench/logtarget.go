@@ -55,12 +55,16 @@ func (t *LogTarget) Connect(ctx context.Context, index int) (Writer, error) {
 		}
 		return &logWriter{pipeline: shared.NewPipeline(ctx), release: func() {}}, nil
 	}
-	clone := t.root.Clone()
-	if err := clone.Connect(ctx); err != nil {
-		clone.Close()
+	return connectWriter(ctx, t.root.Clone())
+}
+
+// connectWriter returns a Writer that owns its client.
+func connectWriter(ctx context.Context, owned *client.Client) (Writer, error) {
+	if err := owned.Connect(ctx); err != nil {
+		owned.Close()
 		return nil, err
 	}
-	return &logWriter{pipeline: clone.NewPipeline(ctx), release: clone.Close}, nil
+	return &logWriter{pipeline: owned.NewPipeline(ctx), release: owned.Close}, nil
 }
 
 // GetEnd implements Source.

@@ -29,6 +29,10 @@ type Options struct {
 	// Skew is the Zipf exponent of the connections' shares of the load: 0 is
 	// even, and at 1 the busiest of 3,000 has 12% of it.
 	Skew float64
+	// ActiveLogs, if positive, spreads the connections over that many logs of a MultiLogTarget, in turn. LogSkew is
+	// the Zipf exponent of the logs' shares of the load, the first being the busiest. Skew then applies within each log.
+	ActiveLogs int
+	LogSkew    float64
 	// Bursts makes the rate and the size uneven. Rate is then the mean.
 	Bursts Bursts
 	// LargeWriters is the number of further connections, each of which appends one
@@ -74,6 +78,10 @@ func (o Options) Validate() error {
 		return fmt.Errorf("connections is %d and large writers %d, expected at most %d in all", o.Connections, o.LargeWriters, maxConnections)
 	case o.Skew < 0 || math.IsNaN(o.Skew):
 		return fmt.Errorf("skew is %g, expected at least 0", o.Skew)
+	case o.LogSkew < 0 || math.IsNaN(o.LogSkew):
+		return fmt.Errorf("log skew is %g, expected at least 0", o.LogSkew)
+	case o.ActiveLogs < 0 || o.ActiveLogs > o.Connections:
+		return fmt.Errorf("active logs is %d and connections %d, expected a connection for each active log", o.ActiveLogs, o.Connections)
 	case o.Size != SizeWAL && o.Size < headerBytes:
 		return fmt.Errorf("size is %d, expected at least %d bytes, which identify the record", o.Size, headerBytes)
 	case appendBytes > record.MaxRecordBytes:
@@ -97,4 +105,14 @@ func (o Options) Validate() error {
 // isLargeWriter reports whether a connection is one of LargeWriters, which come last.
 func (o *Options) isLargeWriter(connection uint32) bool {
 	return o.LargeWriters > 0 && int(connection) >= o.Connections
+}
+
+func (o *Options) getLogCount() int { return max(o.ActiveLogs, 1) }
+
+// getLogIndex returns the log of a connection. The large writers use the first.
+func (o *Options) getLogIndex(connection uint32) int {
+	if o.isLargeWriter(connection) {
+		return 0
+	}
+	return int(connection) % o.getLogCount()
 }

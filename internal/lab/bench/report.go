@@ -32,6 +32,8 @@ type Report struct {
 	// FirstError is the error of the first failed append.
 	FirstError string     `json:"first_error,omitempty"`
 	Timeline   []Interval `json:"timeline,omitempty"`
+	// Logs is set if the run had Options.ActiveLogs.
+	Logs *LogsReport `json:"logs,omitempty"`
 	// Large describes the appends of Options.LargeWriters. The figures above leave
 	// them out, except for Mismatched.
 	Large *Report `json:"large,omitempty"`

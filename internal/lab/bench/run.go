@@ -61,9 +61,9 @@ func Run(ctx context.Context, options Options, target Target) (*Report, error) {
 		return nil, err
 	}
 	var check *verifier
-	if source, isSource := target.(Source); isSource && !options.SkipVerification {
+	if sources := listSources(target, options.getLogCount()); len(sources) > 0 && !options.SkipVerification {
 		var err error
-		if check, err = startVerifier(lifetime, r, source); err != nil {
+		if check, err = startVerifier(lifetime, r, sources); err != nil {
 			return nil, err
 		}
 		defer check.stop()
@@ -119,7 +119,7 @@ func (r *run) closeWriters() {
 func (r *run) offerLoad(ctx, lifetime context.Context, abort context.CancelCauseFunc) *Report {
 	r.collector = newCollector(r.options)
 	largeOptions := r.options
-	largeOptions.Rate, largeOptions.BatchSize, largeOptions.OnInterval = 0, 1, nil
+	largeOptions.Rate, largeOptions.BatchSize, largeOptions.OnInterval, largeOptions.ActiveLogs = 0, 1, nil, 0
 	r.largeCollector = newCollector(largeOptions)
 	r.largeCollector.ledgers = r.collector.ledgers
 	if r.options.OnStart != nil {

@@ -36,6 +36,26 @@ type Source interface {
 	Follow(ctx context.Context, from uint64, visit func(offset uint64, data []byte)) error
 }
 
+// MultiLogTarget is a Target whose connections go to the logs that Options.ActiveLogs selects.
+type MultiLogTarget interface {
+	Target
+	// GetSource returns the log with the given index.
+	GetSource(logIndex int) Source
+}
+
+// listSources returns nothing if the records of target cannot be read back.
+func listSources(target Target, logCount int) (sources []Source) {
+	switch target := target.(type) {
+	case MultiLogTarget:
+		for index := range logCount {
+			sources = append(sources, target.GetSource(index))
+		}
+	case Source:
+		sources = append(sources, target)
+	}
+	return sources
+}
+
 // blockingWriter adapts a driver that has only a blocking append.
 type blockingWriter struct {
 	appendRecords func(records [][]byte) (uint64, error)

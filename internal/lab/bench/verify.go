@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const verifyPollInterval = 5 * time.Millisecond
@@ -82,12 +84,18 @@ func (l *ledger) countMismatches(read *recordSet) int64 {
 	return int64(mismatchCount)
 }
 
-// verifier follows the log during the run, so that the history window need not
-// hold the whole run.
+// verifier follows the logs during the run, so that the history window need not hold the whole run.
 type verifier struct {
-	run    *run
-	source Source
+	logs   []*logVerifier
 	cancel context.CancelFunc
+	// read has the records of each connection. Only the logVerifier of its log uses an element.
+	read []recordSet
+}
+
+type logVerifier struct {
+	run    *run
+	index  int
+	source Source
 	// next is the offset after the last record visited.
 	next atomic.Uint64
 	// The following goroutine owns the fields below until it closes done.
@@ -97,22 +105,75 @@ type verifier struct {
 	invalidCount int64
 }
 
-func startVerifier(ctx context.Context, r *run, source Source) (*verifier, error) {
-	v := &verifier{run: r, source: source, done: make(chan struct{}), read: make([]recordSet, len(r.connections))}
-	from, err := v.getEnd(ctx)
+func startVerifier(ctx context.Context, r *run, sources []Source) (*verifier, error) {
+	v := &verifier{read: make([]recordSet, len(r.connections))}
+	for index, source := range sources {
+		v.logs = append(v.logs, &logVerifier{run: r, index: index, source: source, done: make(chan struct{}), read: v.read})
+	}
+	err := v.visitLogs(ctx, func(ctx context.Context, log *logVerifier) error {
+		from, err := log.getEnd(ctx)
+		log.next.Store(from)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	v.next.Store(from)
 	ctx, v.cancel = context.WithCancel(ctx)
-	go func() {
-		defer close(v.done)
-		v.err = source.Follow(ctx, from, v.visit)
-	}()
+	for _, log := range v.logs {
+		go func() {
+			defer close(log.done)
+			log.err = log.source.Follow(ctx, log.next.Load(), log.visit)
+		}()
+	}
 	return v, nil
 }
 
-func (v *verifier) getEnd(ctx context.Context) (uint64, error) {
+// visitLogs stops at the first error.
+func (v *verifier) visitLogs(ctx context.Context, visit func(context.Context, *logVerifier) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(connectConcurrency)
+	for _, log := range v.logs {
+		group.Go(func() error {
+			err := visit(ctx, log)
+			if err != nil && len(v.logs) > 1 {
+				return fmt.Errorf("log %d of %d: %w", log.index+1, len(v.logs), err)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (v *verifier) stop() {
+	v.cancel()
+	for _, log := range v.logs {
+		<-log.done
+	}
+}
+
+// finish reads to the end of each log, and returns the number of mismatches.
+func (v *verifier) finish(ctx context.Context, ledgers []ledger) (mismatchCount int64, err error) {
+	err = v.visitLogs(ctx, func(ctx context.Context, log *logVerifier) error {
+		end, err := log.getEnd(ctx)
+		if err != nil {
+			return err
+		}
+		return log.waitForOffset(end)
+	})
+	v.stop()
+	for _, log := range v.logs {
+		mismatchCount += log.invalidCount
+	}
+	if err != nil {
+		return mismatchCount, err
+	}
+	for index := range ledgers {
+		mismatchCount += ledgers[index].countMismatches(&v.read[index])
+	}
+	return mismatchCount, nil
+}
+
+func (v *logVerifier) getEnd(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, v.run.options.Timeout)
 	defer cancel()
 	end, err := v.source.GetEnd(ctx)
@@ -122,9 +183,10 @@ func (v *verifier) getEnd(ctx context.Context) (uint64, error) {
 	return end, nil
 }
 
-func (v *verifier) visit(offset uint64, data []byte) {
+func (v *logVerifier) visit(offset uint64, data []byte) {
 	if id, isOurs := v.run.workload.parseRecord(data); isOurs {
-		wasOffered := int(id.connection) < len(v.read) && id.serial < v.run.connections[id.connection].serialCount.Load()
+		wasOffered := int(id.connection) < len(v.read) && v.run.options.getLogIndex(id.connection) == v.index &&
+			id.serial < v.run.connections[id.connection].serialCount.Load()
 		if !wasOffered || !v.read[id.connection].insert(id, offset) || !v.run.workload.isIntact(id, data) {
 			v.invalidCount++
 		}
@@ -132,29 +194,7 @@ func (v *verifier) visit(offset uint64, data []byte) {
 	v.next.Store(offset + 1)
 }
 
-func (v *verifier) stop() {
-	v.cancel()
-	<-v.done
-}
-
-// finish reads to the end of the log, and returns the number of mismatches.
-func (v *verifier) finish(ctx context.Context, ledgers []ledger) (int64, error) {
-	end, err := v.getEnd(ctx)
-	if err == nil {
-		err = v.waitForOffset(end)
-	}
-	v.stop()
-	if err != nil {
-		return v.invalidCount, err
-	}
-	mismatchCount := v.invalidCount
-	for index := range ledgers {
-		mismatchCount += ledgers[index].countMismatches(&v.read[index])
-	}
-	return mismatchCount, nil
-}
-
-func (v *verifier) waitForOffset(end uint64) error {
+func (v *logVerifier) waitForOffset(end uint64) error {
 	for next, progressTime := v.next.Load(), time.Now(); next < end; {
 		select {
 		case <-v.done:

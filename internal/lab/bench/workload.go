@@ -184,10 +184,17 @@ func mixBits(value uint64) uint64 {
 // shares holds the cumulative fraction of the load up to each connection.
 type shares []float64
 
-func newShares(connectionCount int, skew float64) shares {
-	cumulative, total := make(shares, connectionCount), 0.0
+func newShares(options Options) shares {
+	logCount := options.getLogCount()
+	getWeight := func(connection int) float64 { return math.Pow(float64(connection/logCount+1), -options.Skew) }
+	logTotals := make([]float64, logCount)
+	for index := range options.Connections {
+		logTotals[index%logCount] += getWeight(index)
+	}
+	cumulative, total := make(shares, options.Connections), 0.0
 	for index := range cumulative {
-		total += math.Pow(float64(index+1), -skew)
+		log := index % logCount
+		total += math.Pow(float64(log+1), -options.LogSkew) * getWeight(index) / logTotals[log]
 		cumulative[index] = total
 	}
 	for index := range cumulative {

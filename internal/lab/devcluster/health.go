@@ -86,11 +86,16 @@ func (c *Cluster) findCrashedProcess() error {
 
 // ApplyChange commits an operator's change and waits until it has taken effect.
 func (c *Cluster) ApplyChange(ctx context.Context, change topology.Change) error {
-	outcome, err := c.admin.Submit(ctx, change)
+	return ApplyChange(ctx, c.admin, change)
+}
+
+// ApplyChange is Cluster.ApplyChange for the log of any client.
+func ApplyChange(ctx context.Context, client *admin.Client, change topology.Change) error {
+	outcome, err := client.Submit(ctx, change)
 	if err != nil {
 		return fmt.Errorf("%s: %w", change.Kind, err)
 	}
-	progress, err := c.admin.WaitForChange(ctx, change, outcome, nil)
+	progress, err := client.WaitForChange(ctx, change, outcome, nil)
 	if err != nil || progress.Abandoned {
 		return errors.Join(fmt.Errorf("%s: %s", change.Kind, progress.Message), err)
 	}

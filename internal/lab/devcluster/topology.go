@@ -46,17 +46,28 @@ func NewSmallTopology() *config.Topology {
 		config.Link{Sites: [2]string{"main", "east"}, RoundTrip: 10 * time.Millisecond})
 }
 
-// LoadTopology returns the topology "birchmoor" or "small", or reads a file.
+// NewEstateTopology returns twelve data nodes in three sites that are 2 ms apart, and five witnesses with a majority outside each site.
+func NewEstateTopology() *config.Topology {
+	const roundTrip = 2 * time.Millisecond
+	return NewTopology([]Site{{"main", 4, 2}, {"east", 4, 2}, {"west", 4, 1}},
+		config.Link{Sites: [2]string{"main", "east"}, RoundTrip: roundTrip},
+		config.Link{Sites: [2]string{"main", "west"}, RoundTrip: roundTrip},
+		config.Link{Sites: [2]string{"east", "west"}, RoundTrip: roundTrip})
+}
+
+// LoadTopology returns the topology "birchmoor", "estate" or "small", or reads a file.
 func LoadTopology(nameOrPath string) (*config.Topology, error) {
 	switch nameOrPath {
 	case "birchmoor":
 		return NewBirchmoorTopology(), nil
+	case "estate":
+		return NewEstateTopology(), nil
 	case "small":
 		return NewSmallTopology(), nil
 	}
 	loaded, err := config.LoadTopology(nameOrPath)
 	if err != nil {
-		return nil, fmt.Errorf("the topology is birchmoor, small or a file: %w", err)
+		return nil, fmt.Errorf("the topology is birchmoor, estate, small or a file: %w", err)
 	}
 	if loaded.Policy.History == (topology.HistoryWindow{}) {
 		loaded.Policy.History.Bytes = DefaultHistoryBytes

@@ -28,7 +28,9 @@ type episode struct {
 	// resetTimeout restarts the timeout of the episode, for one that has a fixed amount of work and injects no fault.
 	resetTimeout func()
 	random       *rand.Rand
-	// configuration is the one at the start of the episode.
+	// target is the log whose roles select the processes.
+	target *logSession
+	// configuration is that of target at the start of the episode.
 	configuration *topology.View
 	// The disks that were replaced so far, which the fault model limits.
 	lostNodeDisks, lostWitnessDisks int
@@ -47,6 +49,11 @@ func (e *episode) overlapSlowdownsAndFaults(ctx context.Context) error {
 }
 
 func (e *episode) overlapFaults(ctx context.Context) error {
+	return e.overlapSteps(ctx, func() {})
+}
+
+// overlapSteps calls beforeDelay after each fault.
+func (e *episode) overlapSteps(ctx context.Context, beforeDelay func()) error {
 	defer e.changes.Wait()
 	steps := []func(context.Context) error{
 		e.killProcesses, e.killProcesses, e.restartProcesses, e.pauseProcesses, e.pauseProcesses,
@@ -59,6 +66,7 @@ func (e *episode) overlapFaults(ctx context.Context) error {
 		if err := pickElement(e.random, steps)(ctx); err != nil {
 			return err
 		}
+		beforeDelay()
 		wait.Sleep(ctx, e.pickDelay())
 	}
 	e.Log("  end every fault")
@@ -77,7 +85,7 @@ func (e *episode) pickDelay() time.Duration {
 
 // pickProcess favors the current primary and its synchronous standbys.
 func (e *episode) pickProcess() string {
-	current := e.session.admin.LearnConfiguration(nil)
+	current := e.target.admin.LearnConfiguration(nil)
 	commitSet := current.ListCommitSetNames()
 	switch e.random.IntN(8) {
 	case 0, 1, 2:
@@ -205,16 +213,20 @@ func (e *episode) submitChange(ctx context.Context) error {
 	} else if !e.claimDiskLoss(name) {
 		return nil
 	}
-	e.submitInBackground(ctx, change)
+	log := e.target
+	if change.IsClusterWide() || change.Kind == topology.KindRemoveStandby {
+		log = e.session.defaultLog
+	}
+	e.submitInBackground(ctx, log, change)
 	return nil
 }
 
-func (e *episode) submitInBackground(ctx context.Context, change topology.Change) {
-	e.Log("  submit %s %s%s %s", change.Kind, change.Name, change.Key, change.Value)
+func (e *episode) submitInBackground(ctx context.Context, log *logSession, change topology.Change) {
+	e.Log("  submit to %s: %s %s%s %s", log.name, change.Kind, change.Name, change.Key, change.Value)
 	e.changes.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 		defer cancel()
-		if _, err := e.cluster.GetAdmin().Submit(ctx, change); err != nil {
+		if _, err := log.admin.Submit(ctx, change); err != nil {
 			e.Log("  %s: %v", change.Kind, err)
 		}
 	})

@@ -15,7 +15,7 @@ import (
 
 // checkFinalState checks a healthy cluster without writers, and returns the
 // offset from which the primary's log was read.
-func (s *Session) checkFinalState(ctx context.Context) (ids.Offset, error) {
+func (s *logSession) checkFinalState(ctx context.Context) (ids.Offset, error) {
 	waiting, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	call := s.checker.BeginCall()
@@ -43,7 +43,7 @@ func (s *Session) checkFinalState(ctx context.Context) (ids.Offset, error) {
 
 // findExcessRetention finds a node that keeps log which neither the history
 // window nor any member needs.
-func (s *Session) findExcessRetention(status *admin.Status) error {
+func (s *logSession) findExcessRetention(status *admin.Status) error {
 	policy := status.Configuration.Policy
 	// A segment ends with the batch that fills it, so it can be somewhat larger.
 	limit := policy.History.Bytes + 2*policy.SegmentBytes + policy.MaxRecordBytes/4 + int64(s.options.MaxRecordBytes)
@@ -60,7 +60,7 @@ func (s *Session) findExcessRetention(status *admin.Status) error {
 
 // readWholeLog reads what node retains up to endOffset. It resumes for as long
 // as it makes progress, since the node may still be catching up or releasing.
-func (s *Session) readWholeLog(ctx context.Context, node string, endOffset ids.Offset) error {
+func (s *logSession) readWholeLog(ctx context.Context, node string, endOffset ids.Offset) error {
 	cursor := readCursor{next: s.startOffset}
 	for cursor.next < endOffset {
 		attempt, cancel := context.WithTimeout(ctx, recoveryTimeout)

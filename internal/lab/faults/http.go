@@ -16,8 +16,8 @@ import (
 // httpClient is a client of the HTTP interface, with connections of its own. It
 // follows docs/http-api.md and uses none of package httpapi's types.
 type httpClient struct {
-	session *Session
-	client  *http.Client
+	log    *logSession
+	client *http.Client
 }
 
 // httpReply is the union of the JSON bodies and stream lines that the harness reads.
@@ -48,10 +48,10 @@ type httpRequest struct {
 	body        []byte
 }
 
-func (s *Session) newHTTPClient() *httpClient {
+func (s *logSession) newHTTPClient() *httpClient {
 	client := *s.admin.GetHTTPClient()
 	client.Transport = client.Transport.(*http.Transport).Clone()
-	return &httpClient{session: s, client: &client}
+	return &httpClient{log: s, client: &client}
 }
 
 func (c *httpClient) close() { c.client.CloseIdleConnections() }
@@ -61,8 +61,8 @@ func (c *httpClient) sendRequest(ctx context.Context, address string, descriptio
 	if description.contentType != "" {
 		method = http.MethodPost
 	}
-	target := url.URL{Scheme: "https", Host: address, Path: description.path, RawQuery: description.query.Encode()}
-	request, err := http.NewRequestWithContext(ctx, method, target.String(), bytes.NewReader(description.body))
+	target := c.log.observer.getURL(address, description.path, description.query)
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(description.body))
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ type httpCursor struct {
 	lastTerm ids.Term
 }
 
-func (s *Session) startHTTPReaders(ctx context.Context) {
+func (s *logSession) startHTTPReaders(ctx context.Context) {
 	c := s.newHTTPClient()
 	context.AfterFunc(ctx, c.close)
 	tail := httpCursor{readCursor: readCursor{next: s.startOffset}}
@@ -38,7 +38,7 @@ func (s *Session) startHTTPReaders(ctx context.Context) {
 
 // readStream records one stream, and returns whether it had an "end" line.
 func (c *httpClient) readStream(ctx context.Context, node, address string, cursor *httpCursor, query url.Values) (isComplete bool) {
-	checker := c.session.checker
+	checker := c.log.checker
 	if !cursor.isReleased {
 		query["from"], query["previous_term"] = formatParameter(cursor.next), formatParameter(cursor.lastTerm)
 	}
@@ -60,8 +60,8 @@ func (c *httpClient) readStream(ctx context.Context, node, address string, curso
 			checker.RecordCheck(history.PromiseReadsArePrefix, fmt.Errorf("an HTTP read of %s: %s", node, line.Message))
 		case line.Type == "record":
 			c.checkCRC32(node, line.Offset, line.Base64, fmt.Sprint(line.CRC32))
-			c.session.recordRead(&cursor.readCursor, node, line.Offset, line.Base64)
-			c.session.httpRecordCount.Add(1)
+			c.log.recordRead(&cursor.readCursor, node, line.Offset, line.Base64)
+			c.log.httpRecordCount.Add(1)
 			cursor.lastTerm = line.Term
 		case line.Type == "progress" && isFirst && line.Lag.Seconds != nil:
 			// Only the first line is known to be newer than the call.
@@ -75,7 +75,7 @@ func (c *httpClient) readStream(ctx context.Context, node, address string, curso
 
 // readRange asks for a saved range with min_offset, and expects all of it.
 func (c *httpClient) readRange(ctx context.Context, node, address string) {
-	from, count := c.session.pickSavedRange()
+	from, count := c.log.pickSavedRange()
 	if count == 0 {
 		return
 	}
@@ -85,14 +85,14 @@ func (c *httpClient) readRange(ctx context.Context, node, address string) {
 		if cursor.next != from+count {
 			err = fmt.Errorf("an HTTP read of %s from offset %d ended at %d, expected %d", node, from, cursor.next, from+count)
 		}
-		c.session.checker.RecordCheck(history.PromiseReadsArePrefix, err)
+		c.log.checker.RecordCheck(history.PromiseReadsArePrefix, err)
 	}
 }
 
 // readOwnWrite fetches the newest saved record by its offset.
 func (c *httpClient) readOwnWrite(ctx context.Context, node, address string) {
-	floor := c.session.checker.GetFloor()
-	if floor == c.session.startOffset {
+	floor := c.log.checker.GetFloor()
+	if floor == c.log.startOffset {
 		return
 	}
 	offset := floor - 1
@@ -104,10 +104,10 @@ func (c *httpClient) readOwnWrite(ctx context.Context, node, address string) {
 	switch data, err := io.ReadAll(response.Body); {
 	case err == nil && response.StatusCode == http.StatusOK:
 		c.checkCRC32(node, offset, data, response.Header.Get("Epochlog-Crc32"))
-		c.session.checker.RecordRead(node, offset, offset, data)
-		c.session.httpRecordCount.Add(1)
+		c.log.checker.RecordRead(node, offset, offset, data)
+		c.log.httpRecordCount.Add(1)
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
-		c.session.checker.RecordCheck(history.PromiseReadsArePrefix, fmt.Errorf("%s denies the saved offset %d despite min_offset: %s", node, offset, data))
+		c.log.checker.RecordCheck(history.PromiseReadsArePrefix, fmt.Errorf("%s denies the saved offset %d despite min_offset: %s", node, offset, data))
 	}
 }
 
@@ -115,11 +115,11 @@ func (c *httpClient) readOwnWrite(ctx context.Context, node, address string) {
 // one that has been deposed without knowing it.
 func (c *httpClient) querySavedOffset(ctx context.Context, _, address string) {
 	if rand.N(2) == 0 {
-		address = c.session.getPrimaryAddress()
+		address = c.log.getPrimaryAddress()
 	}
-	call := c.session.checker.BeginCall()
+	call := c.log.checker.BeginCall()
 	if status, reply := c.fetchReply(ctx, address, httpRequest{path: "/v1/bounds"}); status == http.StatusOK {
-		c.session.checker.RecordSavedOffset(call, reply.SavedOffset)
+		c.log.checker.RecordSavedOffset(call, reply.SavedOffset)
 	}
 }
 
@@ -128,5 +128,5 @@ func (c *httpClient) checkCRC32(node string, offset ids.Offset, data []byte, exp
 	if actual := fmt.Sprint(crc32.ChecksumIEEE(data)); actual != expected {
 		err = fmt.Errorf("%s sent offset %d over HTTP with the CRC-32 %q, and its bytes have %s", node, offset, expected, actual)
 	}
-	c.session.checker.RecordCheck(history.PromiseBytesIntact, err)
+	c.log.checker.RecordCheck(history.PromiseBytesIntact, err)
 }

@@ -32,11 +32,11 @@ type httpWriter struct {
 	sequence ids.Sequence
 }
 
-func (s *Session) newHTTPWriter() *httpWriter {
+func (s *logSession) newHTTPWriter() *httpWriter {
 	return &httpWriter{httpClient: s.newHTTPClient(), records: s.newRecords(), address: s.getPrimaryAddress()}
 }
 
-func (s *Session) getPrimaryAddress() string {
+func (s *logSession) getPrimaryAddress() string {
 	configuration := s.admin.LearnConfiguration(nil)
 	return configuration.FindMember(configuration.Primary().Member).Address
 }
@@ -56,10 +56,10 @@ func (w *httpWriter) connect(ctx context.Context) error {
 // client must, so it also reaches deposed ones, and it often gives up early.
 func (w *httpWriter) sendAttempt(ctx context.Context, request httpRequest) (status int, reply httpReply) {
 	timeout := httpAttemptTimeout
-	if w.session.isFaultActive.Load() {
+	if w.log.isFaultActive.Load() {
 		timeout = maxAppendTimeout >> rand.N(12)
 	} else {
-		w.address = w.session.getPrimaryAddress()
+		w.address = w.log.getPrimaryAddress()
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -68,7 +68,7 @@ func (w *httpWriter) sendAttempt(ctx context.Context, request httpRequest) (stat
 	case reply.Primary != nil:
 		w.address = reply.Primary.Address
 	case status == http.StatusMisdirectedRequest || status != http.StatusOK && status != http.StatusConflict && rand.N(2) == 0:
-		_, w.address = w.session.observer.pickNode()
+		_, w.address = w.log.observer.pickNode()
 	}
 	return status, reply
 }
@@ -101,17 +101,17 @@ func newAppendRequest(call history.AppendCall, records [][]byte) httpRequest {
 
 // appendPlain sends an append once, without a producer.
 func (w *httpWriter) appendPlain(ctx context.Context) {
-	call := w.session.checker.BeginAppend(w.records[0])
+	call := w.log.checker.BeginAppend(w.records[0])
 	w.sendOnce(ctx, call, newAppendRequest(call, w.records[:1]))
 }
 
 func (w *httpWriter) appendIdempotently(ctx context.Context) {
-	call := w.session.checker.BeginAppend(w.records...)
+	call := w.log.checker.BeginAppend(w.records...)
 	w.sendUntilSettled(ctx, call, newAppendRequest(call, w.records))
 }
 
 func (w *httpWriter) appendConditionally(ctx context.Context) {
-	call := w.session.checker.BeginAppend(w.records[0])
+	call := w.log.checker.BeginAppend(w.records[0])
 	call.ExpectedOffset = new(call.GetFloor())
 	send := w.sendOnce
 	if rand.N(2) == 0 {
@@ -132,7 +132,7 @@ func (w *httpWriter) sendUntilSettled(ctx context.Context, call history.AppendCa
 	_ = w.connect(ctx) // If ctx has ended, nothing is sent.
 	w.sequence++
 	request.query["producer"], request.query["sequence"] = formatParameter(w.producer), formatParameter(w.sequence)
-	for ; ctx.Err() == nil; wait.Sleep(ctx, rand.N(retryDelay)) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, rand.N(w.log.scale(retryDelay))) {
 		status, reply := w.sendAttempt(ctx, request)
 		if status == http.StatusOK || status == http.StatusConflict {
 			w.recordOutcome(call, status, reply)
@@ -141,13 +141,13 @@ func (w *httpWriter) sendUntilSettled(ctx context.Context, call history.AppendCa
 			}
 			return
 		}
-		w.session.httpRetryCount.Add(1)
+		w.log.httpRetryCount.Add(1)
 	}
-	w.session.checker.RecordUnknown(call)
+	w.log.checker.RecordUnknown(call)
 }
 
 func (w *httpWriter) replayAppend(ctx context.Context, request httpRequest, expectedOffset ids.Offset) {
-	w.session.httpRetryCount.Add(1)
+	w.log.httpRetryCount.Add(1)
 	status, reply := w.sendAttempt(ctx, request)
 	if status != http.StatusOK && status != http.StatusConflict {
 		return
@@ -156,12 +156,12 @@ func (w *httpWriter) replayAppend(ctx context.Context, request httpRequest, expe
 	if status != http.StatusOK || reply.Offset != expectedOffset {
 		err = fmt.Errorf("the retry of an HTTP append at offset %d received status %d, offset %d %s", expectedOffset, status, reply.Offset, reply.Message)
 	}
-	w.session.checker.RecordCheck(history.PromiseStoredOnce, err)
+	w.log.checker.RecordCheck(history.PromiseStoredOnce, err)
 }
 
 func (w *httpWriter) recordOutcome(call history.AppendCall, status int, reply httpReply) {
-	checker := w.session.checker
-	w.session.httpAppendCount.Add(1)
+	checker := w.log.checker
+	w.log.httpAppendCount.Add(1)
 	switch {
 	case status == http.StatusOK:
 		checker.RecordSaved(call, reply.Offset)
@@ -175,6 +175,9 @@ func (w *httpWriter) recordOutcome(call history.AppendCall, status int, reply ht
 	switch reply.Code {
 	case "", "conflict", "not_primary", "overloaded", "unavailable", "removed", "disk_full", "timeout", "deposed":
 	default:
+		if w.log.isDeleting.Load() && reply.Code == "log_deleted" {
+			return
+		}
 		checker.RecordCheck(history.PromiseRightAnswers, fmt.Errorf("a valid HTTP append received the code %s: %s", reply.Code, reply.Message))
 	}
 }

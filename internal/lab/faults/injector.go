@@ -50,27 +50,27 @@ func (i *Injector) Pause(names ...string) error {
 func (i *Injector) haltProcesses(names []string, effect history.Effect, halt func(...string) error) error {
 	i.session.isFaultActive.Store(true)
 	for _, name := range names {
-		i.processFaults[name] = append(i.processFaults[name], i.session.checker.RecordFault(name, effect))
+		i.processFaults[name] = append(i.processFaults[name], i.session.timeline.RecordFault(name, effect))
 	}
 	if err := halt(names...); err != nil {
 		return err
 	}
 	for _, name := range names {
-		i.session.observer.setHalted(name, true)
+		i.session.setHalted(name, true)
 	}
 	return nil
 }
 
 func (i *Injector) recordDiskFaults(names []string) {
 	for _, name := range names {
-		i.diskFaults = append(i.diskFaults, i.session.checker.RecordFault(name, history.EffectDiskReplaced))
+		i.diskFaults = append(i.diskFaults, i.session.timeline.RecordFault(name, history.EffectDiskReplaced))
 	}
 }
 
 // Restore resumes or starts processes.
 func (i *Injector) Restore(names ...string) error {
 	for _, name := range names {
-		i.session.observer.setHalted(name, false)
+		i.session.setHalted(name, false)
 	}
 	err := errors.Join(i.cluster.Resume(names...), i.cluster.Start(names...))
 	for _, name := range names {
@@ -123,7 +123,7 @@ func (i *Injector) recordNetworkFault(affects func(source, target linkemulator.H
 		if slices.ContainsFunc(processes, func(other devcluster.Process) bool {
 			return other.IsWitness && (affects(process.Host, other.Host) || affects(other.Host, process.Host))
 		}) {
-			i.networkFaults = append(i.networkFaults, i.session.checker.RecordFault(process.Name, history.EffectPartitioned))
+			i.networkFaults = append(i.networkFaults, i.session.timeline.RecordFault(process.Name, history.EffectPartitioned))
 		}
 	}
 }
@@ -149,10 +149,19 @@ func (i *Injector) RestoreAll() error {
 	return i.Restore(slices.Collect(maps.Keys(i.processFaults))...)
 }
 
+// waitUntilHealthy waits for every log, and returns the status of `default`.
+func (i *Injector) waitUntilHealthy(ctx context.Context) (*admin.Status, error) {
+	status, err := i.cluster.WaitUntilHealthy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return status, i.session.waitForNamedLogs(ctx)
+}
+
 // waitForRecovery waits until the cluster is healthy. From then on a replaced
 // disk no longer justifies a resync.
 func (i *Injector) waitForRecovery(ctx context.Context) (*admin.Status, error) {
-	status, err := i.cluster.WaitUntilHealthy(ctx)
+	status, err := i.waitUntilHealthy(ctx)
 	if err == nil {
 		endFaults(i.diskFaults)
 		i.diskFaults = nil
@@ -162,7 +171,7 @@ func (i *Injector) waitForRecovery(ctx context.Context) (*admin.Status, error) {
 
 // waitUntilStable waits until the cluster is healthy and the writers have seen it.
 func (i *Injector) waitUntilStable(ctx context.Context) error {
-	if _, err := i.cluster.WaitUntilHealthy(ctx); err != nil {
+	if _, err := i.waitUntilHealthy(ctx); err != nil {
 		return err
 	}
 	i.endShortTimeouts(ctx)
@@ -173,9 +182,12 @@ func (i *Injector) waitUntilStable(ctx context.Context) error {
 func (i *Injector) waitForEarlierAppends(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for start := time.Now(); i.session.checker.HasPendingAppend(start); {
-		if err := wait.Sleep(ctx, 10*time.Millisecond); err != nil {
-			return describeFailure("an append did not end although the cluster is healthy", err)
+	start := time.Now()
+	for _, log := range i.session.listLogs() {
+		for log.checker.HasPendingAppend(start) {
+			if err := wait.Sleep(ctx, 10*time.Millisecond); err != nil {
+				return describeFailure("an append to "+log.name+" did not end although the cluster is healthy", err)
+			}
 		}
 	}
 	return ctx.Err()
@@ -197,6 +209,13 @@ func (i *Injector) ApplyAsyncChange(ctx context.Context, change topology.Change)
 	err := i.cluster.ApplyChange(ctx, change)
 	wait.Sleep(ctx, PromisedMaxPause) // Releasing the log outlasts the change.
 	description := fmt.Sprintf("%s %s%s", change.Kind, change.Name, change.Member.Name)
-	i.session.checker.RecordAsyncChange(description, history.Interval{Start: start, End: time.Now()})
+	interval := history.Interval{Start: start, End: time.Now()}
+	i.session.defaultLog.checker.RecordAsyncChange(description, interval)
+	for _, log := range i.session.listNamedLogs() { // The node may be in their commit sets.
+		log.checker.RecordMove(description, interval)
+	}
+	if err == nil && change.Kind == topology.KindRemoveStandby {
+		err = i.checkNodeHasNoReplica(ctx, change.Name)
+	}
 	return err
 }

@@ -38,7 +38,7 @@ func (e *episode) testLastCopy(ctx context.Context) error {
 	for _, index := range e.random.Perm(len(changes)) {
 		result := e.cluster.ApplyChange(ctx, changes[index])
 		e.Log("  submit %s %s: %.60v", changes[index].Kind, holder, result)
-		if err := e.waitForProgress(ctx); err != nil {
+		if err := e.target.waitForProgress(ctx); err != nil {
 			return err
 		}
 		if !e.checkRecordIsServed(ctx, offset, fmt.Sprint(changes[index].Kind, " ", holder)) {
@@ -82,7 +82,7 @@ func (e *episode) createLastCopy(ctx context.Context, holder string) (ids.Offset
 	if err := e.cluster.ApplyChange(ctx, newPolicyChange("history_bytes", min(segmentBytes, e.initialPolicy.History.Bytes))); err != nil {
 		return 0, err
 	}
-	offset := e.session.checker.GetFloor()
+	offset := e.target.checker.GetFloor()
 	if err := e.appendFiller(ctx, 2*segmentBytes+2*fillerRecordBytes); err != nil {
 		return 0, err
 	}
@@ -103,15 +103,15 @@ func (e *episode) checkRecordIsServed(ctx context.Context, offset ids.Offset, ev
 	defer cancel()
 	var failure error
 	for !isServed && wait.Sleep(ctx, retryDelay) == nil {
-		isServed = slices.ContainsFunc(e.session.admin.LearnConfiguration(nil).Members, func(member topology.Member) bool {
+		isServed = slices.ContainsFunc(e.target.admin.LearnConfiguration(nil).Members, func(member topology.Member) bool {
 			cursor := readCursor{next: offset}
-			_ = e.session.readRecords(ctx, &cursor, client.ReadOptions{Node: member.Name, Count: 1, Timeout: probeTimeout})
+			_ = e.target.readRecords(ctx, &cursor, client.ReadOptions{Node: member.Name, Count: 1, Timeout: probeTimeout})
 			return cursor.recordCount == 1
 		})
 	}
 	if !isServed {
 		failure = fmt.Errorf("after %s, no member serves offset %d, which a window of %s covers", event, offset, longWindow)
 	}
-	e.session.checker.RecordCheck(history.PromiseHistoryKept, failure)
+	e.target.checker.RecordCheck(history.PromiseHistoryKept, failure)
 	return isServed
 }

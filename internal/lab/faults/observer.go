@@ -8,7 +8,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,18 +33,18 @@ type observer struct {
 	admin   *admin.Client
 	checker *history.Checker
 	initial *topology.View
+	entries []topology.HistoryEntry
 
 	mutex sync.Mutex
 	// addresses has every process that any configuration named, removed or not.
 	nodeAddresses, witnessAddresses map[string]string
 	digests                         map[ids.Epoch][sha256.Size]byte
-	haltedSince                     map[string]time.Time
 }
 
 func newObserver(client *admin.Client, checker *history.Checker, initial *topology.View) *observer {
 	o := &observer{
 		admin: client, checker: checker, initial: initial, nodeAddresses: map[string]string{}, witnessAddresses: map[string]string{},
-		digests: map[ids.Epoch][sha256.Size]byte{}, haltedSince: map[string]time.Time{},
+		digests: map[ids.Epoch][sha256.Size]byte{},
 	}
 	o.recordConfiguration("the first status", initial)
 	return o
@@ -63,31 +65,13 @@ func (o *observer) pickNode() (name, address string) {
 	return name, o.nodeAddresses[name]
 }
 
-// setHalted must be called after a process has stopped, and before it runs again.
-func (o *observer) setHalted(name string, isHalted bool) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if !isHalted {
-		delete(o.haltedSince, name)
-	} else if o.haltedSince[name].IsZero() {
-		o.haltedSince[name] = time.Now()
-	}
-}
-
-func (o *observer) listHaltedSince(moment time.Time) (names []string) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for name, since := range o.haltedSince {
-		if since.Before(moment) {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
 // recordConfiguration checks that every source has the same one for its epoch.
 func (o *observer) recordConfiguration(source string, configuration *topology.View) {
-	encoded, err := json.Marshal(configuration)
+	var record any = configuration
+	if configuration.Log != ids.DefaultLog { // The cluster's record changes without an epoch of this log.
+		record = configuration.Configuration
+	}
+	encoded, err := json.Marshal(record)
 	digest := sha256.Sum256(encoded)
 	o.admin.LearnConfiguration(configuration)
 	o.mutex.Lock()
@@ -100,16 +84,16 @@ func (o *observer) recordConfiguration(source string, configuration *topology.Vi
 		return
 	}
 	o.digests[configuration.Epoch] = digest
-	for _, member := range configuration.Members {
-		o.nodeAddresses[member.Name] = member.Address
+	for _, node := range configuration.Nodes {
+		o.nodeAddresses[node.Name] = node.Address
 	}
 	for _, witness := range configuration.Witnesses {
 		o.witnessAddresses[witness.Name] = witness.Address
 	}
 }
 
-func (o *observer) sampleRepeatedly(ctx context.Context) {
-	for ctx.Err() == nil {
+func (o *observer) sampleRepeatedly(ctx context.Context, faults *faultState, gap time.Duration) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, gap) {
 		start := time.Now()
 		sample := o.checker.BeginSample(o.admin.LearnConfiguration(nil))
 		for _, process := range o.fetchStatuses(ctx) {
@@ -122,7 +106,7 @@ func (o *observer) sampleRepeatedly(ctx context.Context) {
 		}
 		wait.Sleep(ctx, sampleInterval-time.Since(start))
 		o.checker.CloseSample(sample)
-		sample.HaltedNodes = o.listHaltedSince(start)
+		sample.HaltedNodes = faults.listHaltedSince(start)
 		sample.Stable = o.isNewestEpoch(ctx, sample.Configuration.Epoch)
 		o.checker.RecordSample(sample)
 	}
@@ -154,7 +138,7 @@ func (o *observer) fetchStatuses(ctx context.Context) []*admin.ProcessStatus {
 // fetchStatus returns a process's own words, where admin.Status would give an
 // interpretation. It returns nil if there is no answer.
 func (o *observer) fetchStatus(ctx context.Context, address string) *admin.ProcessStatus {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+admin.PathProcess, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, o.getURL(address, admin.PathProcess, nil), nil)
 	if err != nil {
 		return nil
 	}
@@ -170,17 +154,45 @@ func (o *observer) fetchStatus(ctx context.Context, address string) *admin.Proce
 	return &status
 }
 
-// replayHistory derives the configuration of every epoch since the start, most
-// of which no sample saw, and hands them to the checker.
-func (o *observer) replayHistory(ctx context.Context) error {
-	entries, err := o.admin.GetHistory(ctx)
-	if err != nil {
-		return fmt.Errorf("read the history of epochs: %w", err)
+// getURL returns the form of a path under /v1 that reaches the log, and no later one of its name.
+func (o *observer) getURL(address, path string, query url.Values) string {
+	target := url.URL{Scheme: "https", Host: address, Path: path, RawQuery: query.Encode()}
+	if o.initial.Log != ids.DefaultLog {
+		pinned := url.Values{"log_id": formatParameter(uint64(o.initial.Log))}
+		maps.Copy(pinned, query)
+		target.Path, target.RawQuery = "/v1/logs/"+o.initial.Name+strings.TrimPrefix(path, "/v1"), pinned.Encode()
 	}
+	return target.String()
+}
+
+// fetchHistory must also precede the log's deletion, which takes the history with it.
+func (o *observer) fetchHistory(ctx context.Context) error {
+	entries, err := o.admin.GetHistory(ctx)
+	if err == nil {
+		o.entries = entries
+	}
+	return describeFailure("read the history of epochs", err)
+}
+
+// clusterVersion is the cluster's record, from the time of the change that made it.
+type clusterVersion struct {
+	record *topology.Cluster
+	start  time.Time
+}
+
+// replayHistory derives the configuration of every epoch since the start, most of which no sample saw, and hands
+// them to the checker. It takes the versions that the replay of `default` has returned, or nil for that replay.
+func (o *observer) replayHistory(versions []clusterVersion) (replayed []clusterVersion) {
 	previous := o.initial
-	for _, entry := range entries {
+	replayed = []clusterVersion{{record: &previous.Cluster}}
+	for _, entry := range o.entries {
 		if entry.Epoch <= o.initial.Epoch {
 			continue
+		}
+		for _, version := range versions {
+			if !version.start.After(entry.Change.Time) {
+				previous = topology.NewView(version.record, &previous.Configuration)
+			}
 		}
 		current, err := topology.Apply(previous, entry.Change)
 		if err == nil && current.Epoch != entry.Epoch {
@@ -192,7 +204,10 @@ func (o *observer) replayHistory(ctx context.Context) error {
 		}
 		o.recordConfiguration("the history", current)
 		o.checker.RecordEpoch(history.Epoch{Change: entry.Change, Previous: previous, Current: current})
+		if current.ClusterEpoch != previous.ClusterEpoch {
+			replayed = append(replayed, clusterVersion{&current.Cluster, entry.Change.Time})
+		}
 		previous = current
 	}
-	return nil
+	return replayed
 }

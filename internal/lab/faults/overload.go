@@ -29,8 +29,8 @@ const (
 // fit its buffer, and from ten times as many, in turns. It compares the two times
 // with each other, so the machine's speed does not matter.
 func (e *episode) overloadClient(ctx context.Context) error {
-	defer e.session.suspendLargeRecords()()
-	overloaded, err := e.session.newSharedClient()
+	defer e.target.suspendLargeRecords()()
+	overloaded, err := e.target.newSharedClient()
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (e *episode) overloadClient(ctx context.Context) error {
 			start := time.Now()
 			round, cancelTotal := e.cluster.WithAvailableTimeout(ctx, recoveryTimeout/4)
 			round, reportProgress, cancel := wait.WithProgressTimeout(round, recoveryTimeout/4)
-			err := e.session.appendConcurrently(round, overloaded, goroutineCount, overloadRecordCount, overloadRecordBytes, func() {
+			err := e.target.appendConcurrently(round, overloaded, goroutineCount, overloadRecordCount, overloadRecordBytes, func() {
 				reportProgress()
 				e.resetTimeout()
 			})
@@ -60,11 +60,11 @@ func (e *episode) overloadClient(ctx context.Context) error {
 	if slices.Min(durations[0]) > maxOverloadSlowdown*slices.Max(durations[1]) {
 		err = fmt.Errorf("overload collapses the client: %s", result)
 	}
-	e.session.checker.RecordCheck(history.PromiseRightAnswers, err)
+	e.target.checker.RecordCheck(history.PromiseRightAnswers, err)
 	return nil
 }
 
-func (s *Session) appendConcurrently(ctx context.Context, through *client.Client, goroutineCount, recordCount, recordBytes int, onSaved func()) error {
+func (s *logSession) appendConcurrently(ctx context.Context, through *client.Client, goroutineCount, recordCount, recordBytes int, onSaved func()) error {
 	var group errgroup.Group
 	for first := range goroutineCount {
 		group.Go(func() error {

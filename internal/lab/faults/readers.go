@@ -34,7 +34,7 @@ type readCursor struct {
 	recordCount int
 }
 
-func (s *Session) startReaders(ctx context.Context) {
+func (s *logSession) startReaders(ctx context.Context) {
 	s.readers.Go(func() { s.followLog(ctx, "") })
 	s.readers.Go(func() { s.followEveryNode(ctx) })
 	for _, probe := range []func(context.Context, string){s.readOldRange, s.readOwnWrites, s.readWithMaxLag, s.readToEnd} {
@@ -43,9 +43,9 @@ func (s *Session) startReaders(ctx context.Context) {
 	s.startHTTPReaders(ctx)
 }
 
-func (s *Session) repeatOnRandomNodes(ctx context.Context, timeout time.Duration, probe func(ctx context.Context, node, address string)) {
+func (s *logSession) repeatOnRandomNodes(ctx context.Context, timeout time.Duration, probe func(ctx context.Context, node, address string)) {
 	s.readers.Go(func() {
-		for wait.Sleep(ctx, retryDelay) == nil {
+		for wait.Sleep(ctx, s.scale(retryDelay)) == nil {
 			node, address := s.observer.pickNode()
 			probing, cancel := context.WithTimeout(ctx, timeout)
 			probe(probing, node, address)
@@ -54,20 +54,20 @@ func (s *Session) repeatOnRandomNodes(ctx context.Context, timeout time.Duration
 	})
 }
 
-func (s *Session) querySavedOffsetRepeatedly(ctx context.Context, through *client.Client) {
-	for wait.Sleep(ctx, queryInterval) == nil {
+func (s *logSession) querySavedOffsetRepeatedly(ctx context.Context, through *client.Client) {
+	for wait.Sleep(ctx, s.scale(queryInterval)) == nil {
 		s.querySavedOffset(ctx, through)
 	}
 }
 
-func (s *Session) querySavedOffset(ctx context.Context, through *client.Client) {
+func (s *logSession) querySavedOffset(ctx context.Context, through *client.Client) {
 	call := s.checker.BeginCall()
 	if bounds, err := through.GetBounds(ctx); err == nil {
 		s.checker.RecordSavedOffset(call, bounds.SavedOffset)
 	}
 }
 
-func (s *Session) followEveryNode(ctx context.Context) {
+func (s *logSession) followEveryNode(ctx context.Context) {
 	for isFollowed := map[string]bool{}; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
 		for _, node := range s.observer.listNodeNames() {
 			if !isFollowed[node] {
@@ -79,14 +79,14 @@ func (s *Session) followEveryNode(ctx context.Context) {
 }
 
 // followLog follows node, or moves between nodes if node is empty.
-func (s *Session) followLog(ctx context.Context, node string) {
-	for cursor := (readCursor{next: s.startOffset}); ctx.Err() == nil; wait.Sleep(ctx, retryDelay) {
+func (s *logSession) followLog(ctx context.Context, node string) {
+	for cursor := (readCursor{next: s.startOffset}); ctx.Err() == nil; wait.Sleep(ctx, s.scale(retryDelay)) {
 		_ = s.readRecords(ctx, &cursor, client.ReadOptions{Node: node, Follow: true}) // Faults may cost time.
 	}
 }
 
 // readRecords records one read from the cursor on. It returns io.EOF at its end.
-func (s *Session) readRecords(ctx context.Context, cursor *readCursor, options client.ReadOptions) error {
+func (s *logSession) readRecords(ctx context.Context, cursor *readCursor, options client.ReadOptions) error {
 	if !cursor.isReleased {
 		options.From = new(cursor.next)
 	}
@@ -107,7 +107,7 @@ func (s *Session) readRecords(ctx context.Context, cursor *readCursor, options c
 	}
 }
 
-func (s *Session) recordRead(cursor *readCursor, node string, offset ids.Offset, data []byte) {
+func (s *logSession) recordRead(cursor *readCursor, node string, offset ids.Offset, data []byte) {
 	if cursor.isReleased {
 		cursor.next, cursor.isReleased = offset, false
 	}
@@ -119,7 +119,7 @@ func (s *Session) recordRead(cursor *readCursor, node string, offset ids.Offset,
 }
 
 // pickSavedRange favors recent records. The count may be 0.
-func (s *Session) pickSavedRange() (from, count ids.Offset) {
+func (s *logSession) pickSavedRange() (from, count ids.Offset) {
 	floor := s.checker.GetFloor()
 	maxDistance := min(floor-s.startOffset, ids.Offset(maxRangeAge.Seconds())*ids.Offset(s.options.Rate))
 	distance := rand.N(rand.N(maxDistance+1) + 1)
@@ -128,16 +128,16 @@ func (s *Session) pickSavedRange() (from, count ids.Offset) {
 
 // readOldRange reads from disk what the followers read from memory, and what a
 // node copied or kept across a restart.
-func (s *Session) readOldRange(ctx context.Context, node string) {
+func (s *logSession) readOldRange(ctx context.Context, node string) {
 	from, _ := s.pickSavedRange()
 	_ = s.readRecords(ctx, &readCursor{next: from}, client.ReadOptions{Node: node, Count: oldRangeLength})
 }
 
 // readToEnd checks that a read which names no node has every record that was
 // saved before it began.
-func (s *Session) readToEnd(ctx context.Context, _ string) { s.readToEndWith(ctx, s.client) }
+func (s *logSession) readToEnd(ctx context.Context, _ string) { s.readToEndWith(ctx, s.client) }
 
-func (s *Session) readToEndWith(ctx context.Context, through *client.Client) {
+func (s *logSession) readToEndWith(ctx context.Context, through *client.Client) {
 	call := s.checker.BeginCall()
 	cursor := readCursor{client: through, next: max(call.GetFloor(), s.startOffset+oldRangeLength) - oldRangeLength}
 	if errors.Is(s.readRecords(ctx, &cursor, client.ReadOptions{}), io.EOF) {
@@ -145,7 +145,7 @@ func (s *Session) readToEndWith(ctx context.Context, through *client.Client) {
 	}
 }
 
-func (s *Session) readOwnWrites(ctx context.Context, node string) {
+func (s *logSession) readOwnWrites(ctx context.Context, node string) {
 	call := s.checker.BeginCall()
 	if floor := call.GetFloor(); floor > s.startOffset {
 		cursor := readCursor{next: floor - 1}
@@ -155,7 +155,7 @@ func (s *Session) readOwnWrites(ctx context.Context, node string) {
 	}
 }
 
-func (s *Session) readWithMaxLag(ctx context.Context, node string) {
+func (s *logSession) readWithMaxLag(ctx context.Context, node string) {
 	call := s.checker.BeginCall()
 	reader := s.client.NewReader(client.ReadOptions{Node: node, MaxLag: probeMaxLag, Count: 1})
 	defer reader.Close()

@@ -32,7 +32,7 @@ func newPolicyChange(key string, byteCount int64) topology.Change {
 func (e *episode) varyRetention(ctx context.Context) error {
 	if window := e.initialPolicy.History.Bytes; window > 0 {
 		key := pickElement(e.random, []string{"history_bytes", "max_hold_bytes"})
-		e.submitInBackground(ctx, newPolicyChange(key, window/4+e.random.Int64N(window*7/4)))
+		e.submitInBackground(ctx, e.session.defaultLog, newPolicyChange(key, window/4+e.random.Int64N(window*7/4)))
 	}
 	return nil
 }
@@ -50,14 +50,14 @@ func (s *scheduler) restoreRetention(ctx context.Context) error {
 }
 
 func (e *episode) appendFiller(ctx context.Context, byteCount int64) error {
-	return e.session.appendConcurrently(ctx, e.session.client, fillerConcurrency, int(byteCount/fillerRecordBytes), fillerRecordBytes, func() {})
+	return e.target.appendConcurrently(ctx, e.target.client, fillerConcurrency, int(byteCount/fillerRecordBytes), fillerRecordBytes, func() {})
 }
 
 // waitForStandby returns the position of the saved log's end as it was at the
 // call, once the standby has acknowledged it.
 func (e *episode) waitForStandby(ctx context.Context, name string) (end ids.Position, err error) {
 	_, err = devcluster.WaitForStatus(ctx, e.cluster.GetAdmin(), func(*admin.Status) error {
-		if process := e.session.observer.fetchStatus(ctx, e.session.getPrimaryAddress()); process != nil && process.Node.Primary != nil {
+		if process := e.target.observer.fetchStatus(ctx, e.target.getPrimaryAddress()); process != nil && process.Node.Primary != nil {
 			if end == 0 {
 				end = process.Node.Report.Saved.Position
 			}
@@ -75,14 +75,14 @@ func (e *episode) waitForStandby(ctx context.Context, name string) (end ids.Posi
 // testHoldAcrossSwitchover has one standby hold most of the hold limit, and
 // another almost nothing, when the primary changes. Each must keep its own hold.
 func (e *episode) testHoldAcrossSwitchover(ctx context.Context) error {
-	defer e.session.suspendLargeRecords()()
+	defer e.target.suspendLargeRecords()()
 	names, err := e.listAsyncStandbys(ctx)
 	if err != nil || len(names) < 2 {
 		return err
 	}
 	e.random.Shuffle(len(names), func(left, right int) { names[left], names[right] = names[right], names[left] })
 	dead, paused := names[0], names[1]
-	holdLimitBytes := min(max(int64(e.session.options.Rate)*holdLimitBytesPerRate, minHoldLimitBytes), maxHoldLimitBytes)
+	holdLimitBytes := min(max(int64(e.target.options.Rate)*holdLimitBytesPerRate, minHoldLimitBytes), maxHoldLimitBytes)
 	e.Log("  with max_hold_bytes %d: kill %s, pause %s later, switch over, and remove %s", holdLimitBytes, dead, paused, dead)
 	for _, name := range names { // One that still lags by earlier large records would rightly lose its hold.
 		if _, err := e.waitForStandby(ctx, name); err != nil {
@@ -95,12 +95,12 @@ func (e *episode) testHoldAcrossSwitchover(ctx context.Context) error {
 		func() error { return e.Kill(dead) },
 		func() error { return e.appendFiller(ctx, holdLimitBytes*3/4) },
 		func() (err error) { acknowledged, err = e.waitForStandby(ctx, paused); return err },
-		func() error { return e.waitForProgress(ctx) },
+		func() error { return e.target.waitForProgress(ctx) },
 		func() error { return e.Pause(paused) },
 		func() error { return e.cluster.ApplyChange(ctx, topology.Change{Kind: topology.KindRequestSwitchover}) },
 		func() error { return e.cluster.RemoveStandby(ctx, dead) },
 		func() error { return e.appendFiller(ctx, holdLimitBytes*3/8) },
-		func() error { return e.waitForProgress(ctx) },
+		func() error { return e.target.waitForProgress(ctx) },
 		func() error { return e.checkHoldIsKept(ctx, paused, acknowledged, holdLimitBytes) },
 	)
 	return errors.Join(err, e.RestoreAll())
@@ -111,7 +111,7 @@ func (e *episode) checkHoldIsKept(ctx context.Context, name string, acknowledged
 	if err != nil {
 		return err
 	}
-	primary := e.session.observer.fetchStatus(ctx, e.session.getPrimaryAddress())
+	primary := e.target.observer.fetchStatus(ctx, e.target.getPrimaryAddress())
 	if primary == nil {
 		return errors.New("the primary does not answer after the switchover")
 	}
@@ -123,7 +123,7 @@ func (e *episode) checkHoldIsKept(ctx context.Context, name string, acknowledged
 	if member := status.Configuration.FindMemberByName(name); member.State != topology.StateActive {
 		err = fmt.Errorf("%s is %s, although it lacks at most %d bytes with max_hold_bytes %d", name, member.State, lackedBytes, holdLimitBytes)
 	}
-	e.session.checker.RecordCheck(history.PromiseNoResyncAfterPause, err)
+	e.target.checker.RecordCheck(history.PromiseNoResyncAfterPause, err)
 	return nil
 }
 

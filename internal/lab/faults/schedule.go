@@ -32,13 +32,19 @@ type Schedule struct {
 
 // FullCycle has every kind of episode.
 var FullCycle = []string{
-	"async-change", "faults", "overload", "slow-faults", "hold-limit", "faults", "slow-async", "slow-faults",
-	"last-copy", "faults", "slow-member", "slow-faults", "flapping", "faults",
+	"async-change", "faults", "log-faults", "overload", "slow-faults", "log-changes", "hold-limit", "faults", "log-faults", "slow-async",
+	"slow-faults", "last-copy", "faults", "log-deletion", "slow-member", "slow-faults", "flapping", "faults", "log-faults",
 }
+
+// nodeEpisodes use async standbys as nodes, so they take the roles of `default`. Any log can be the target of the others.
+var nodeEpisodes = []string{"async-change", "hold-limit", "last-copy", "slow-async"}
 
 var episodeKinds = map[string]func(*episode, context.Context) error{
 	"async-change": (*episode).replaceAsyncStandby,
 	"faults":       (*episode).overlapFaults,
+	"log-faults":   (*episode).overlapLogChangesAndFaults,
+	"log-deletion": (*episode).deleteCutOffLog,
+	"log-changes":  (*episode).changeLogs,
 	"slow-faults":  (*episode).overlapSlowdownsAndFaults,
 	"overload":     (*episode).overloadClient,
 	"hold-limit":   (*episode).testHoldAcrossSwitchover,
@@ -76,18 +82,18 @@ func (i *Injector) RunSchedule(ctx context.Context, schedule Schedule) {
 	if len(schedule.Episodes) == 0 {
 		schedule.Episodes = []string{"async-change", "faults", "faults", "faults", "faults"}
 	}
-	s := &scheduler{Injector: i, Schedule: schedule, initialPolicy: i.session.admin.LearnConfiguration(nil).Policy}
+	s := &scheduler{Injector: i, Schedule: schedule, initialPolicy: i.session.defaultLog.admin.LearnConfiguration(nil).Policy}
 	deadline := time.Now().Add(schedule.Duration)
 	isDue := func(number uint64) bool {
 		return time.Now().Before(deadline) || schedule.Duration == 0 && number <= uint64(len(schedule.Episodes))
 	}
-	for number := uint64(1); isDue(number) && ctx.Err() == nil && i.session.checker.IsPassing(); number++ {
+	for number := uint64(1); isDue(number) && ctx.Err() == nil && i.session.isPassing(); number++ {
 		err := errors.Join(s.runEpisode(ctx, number), i.RestoreAll())
 		if crashes := i.cluster.ListCrashes(); err == nil && len(crashes) > 0 {
 			err = errors.New(strings.Join(crashes, "; "))
 		}
 		if ctx.Err() == nil {
-			i.session.checker.RecordCheck(history.PromiseRightAnswers, describeFailure(fmt.Sprintf("episode %d", number), err))
+			i.session.defaultLog.checker.RecordCheck(history.PromiseRightAnswers, describeFailure(fmt.Sprintf("episode %d", number), err))
 		}
 	}
 }
@@ -104,13 +110,21 @@ func (s *scheduler) runEpisode(ctx context.Context, number uint64) error {
 	if err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
-	s.Log("episode %d (%s): epoch %d, commit set %s, saved offset %d",
-		number, kind, status.Epoch, strings.Join(status.Configuration.ListCommitSetNames(), " "), s.session.checker.GetFloor())
+	target, configuration := s.session.defaultLog, status.Configuration
+	if !slices.Contains(nodeEpisodes, kind) {
+		target = pickElement(rand.New(rand.NewPCG(number, s.Seed)), s.session.listLogs())
+		configuration = target.admin.LearnConfiguration(nil)
+	}
+	s.Log("episode %d (%s): log %s, epoch %d, commit set %s, saved offset %d",
+		number, kind, target.name, configuration.Epoch, strings.Join(configuration.ListCommitSetNames(), " "), target.checker.GetFloor())
 	// A source for each episode keeps one different draw from changing the rest.
-	e := &episode{scheduler: s, random: rand.New(rand.NewPCG(s.Seed, number)), configuration: status.Configuration, resetTimeout: resetTimeout}
+	e := &episode{
+		scheduler: s, random: rand.New(rand.NewPCG(s.Seed, number)), target: target, configuration: configuration, resetTimeout: resetTimeout,
+	}
 	for _, step := range []func(context.Context) error{
 		func(ctx context.Context) error { return episodeKinds[kind](e, ctx) },
-		s.restoreRetention, s.restoreMembership, s.waitForProgress, s.session.waitForSharedClients,
+		s.restoreRetention, s.restorePlacements, s.restoreMembership, s.waitForProgress, s.session.defaultLog.waitForSharedClients,
+		s.checkReplicaFiles, s.session.stopDeletedLogs,
 	} {
 		if err := step(ctx); err != nil {
 			return errors.Join(err, context.Cause(ctx))
@@ -120,12 +134,12 @@ func (s *scheduler) runEpisode(ctx context.Context, number uint64) error {
 }
 
 func (s *scheduler) waitForProgress(ctx context.Context) error {
-	return s.session.WaitForProgress(ctx, s.session.options.Connections)
+	return runForEachLog(s.session.listLogs(), func(log *logSession) error { return log.waitForProgress(ctx) })
 }
 
 // restoreMembership waits for recovery, and adds again what was removed.
 func (s *scheduler) restoreMembership(ctx context.Context) error {
-	status, err := s.cluster.WaitUntilHealthy(ctx)
+	status, err := s.waitUntilHealthy(ctx)
 	if err != nil {
 		return err
 	}
@@ -149,7 +163,7 @@ func (s *scheduler) restoreMembership(ctx context.Context) error {
 // replaceAsyncStandby removes a standby, restarts it as a non-member and adds it
 // again, with no other fault, so that any pause is due to the changes.
 func (e *episode) replaceAsyncStandby(ctx context.Context) error {
-	defer e.session.suspendLargeRecords()()
+	defer e.target.suspendLargeRecords()()
 	names, err := e.listAsyncStandbys(ctx)
 	if err != nil || len(names) == 0 {
 		return err

@@ -9,17 +9,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/history"
 	"github.com/epochlog/epochlog/internal/operations/admin"
-	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -30,6 +26,7 @@ const (
 
 	maxSharedWriters = 100_000
 	maxRecordBytes   = 16 << 20
+	maxLogCount      = 200
 )
 
 // Options describes a Session.
@@ -37,6 +34,9 @@ type Options struct {
 	ContextPath string
 	// Directory takes the checker's temporary files. Empty means $TMPDIR.
 	Directory string
+	// LogCount includes `default`, and defaults to 1. The others are created as faults-1, faults-2 and so on,
+	// and together get about as much load again as `default`.
+	LogCount int
 	// Rate is in records per second, over all Connections.
 	Rate, Connections, RecordBytes int
 	// MaxRecordBytes, if positive, replaces RecordBytes by a mix of sizes from 0
@@ -57,6 +57,8 @@ type Options struct {
 // Validate returns an error that names the first invalid option.
 func (o Options) Validate() error {
 	switch {
+	case o.LogCount < 0 || o.LogCount > maxLogCount:
+		return fmt.Errorf("the number of logs is %d, expected 1 to %d", o.LogCount, maxLogCount)
 	case o.ExternalWriter: // The load options are unused.
 	case o.Rate < 1 || o.Connections < 1:
 		return fmt.Errorf("rate (%d) and connections (%d) must be positive", o.Rate, o.Connections)
@@ -70,156 +72,134 @@ func (o Options) Validate() error {
 	return nil
 }
 
-// Session is one checked run. It must be the cluster's only writer, unless
-// Options.ExternalWriter is set.
+// Session is one checked run. It must be the only writer of its logs, unless Options.ExternalWriter is set.
 type Session struct {
-	options     Options
-	checker     *history.Checker
-	client      *client.Client
-	admin       *admin.Client
-	observer    *observer
-	startOffset ids.Offset
-	// isFaultActive lets some writers use timeouts that are short enough to
-	// produce refused and unknown outcomes.
-	isFaultActive atomic.Bool
+	*faultState
+	options Options
+	admin   *admin.Client
+	// clients have the connections that the handles of the named logs share.
+	clients    []*client.Client
+	defaultLog *logSession
 
-	sharedClients     []*client.Client
-	cancelSharedCalls context.CancelFunc
-	// largeRecordMutex is held for each append of a large record.
-	largeRecordMutex sync.Mutex
-
-	httpAppendCount, httpRetryCount, httpRecordCount atomic.Uint64
-
-	stopWriters, stopReaders context.CancelFunc
-	writers, readers         sync.WaitGroup
+	mutex sync.Mutex
+	// logs starts with defaultLog, and keeps the deleted ones.
+	logs []*logSession
 }
 
-// StartSession waits for a writable cluster and starts the load, which runs
-// until Finish.
+// StartSession waits for a writable cluster and starts the load, which runs until Finish.
 func StartSession(ctx context.Context, options Options) (*Session, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	options.MaxPause = cmp.Or(options.MaxPause, PromisedMaxPause)
-	s := &Session{options: options}
-	configuration, err := s.connect(ctx)
-	if err == nil {
-		s.checker, err = history.NewChecker(history.Options{
-			Directory: options.Directory, StartOffset: s.startOffset,
-			MaxPause: options.MaxPause, ExternalFaults: options.ExternalFaults, ExternalWriter: options.ExternalWriter,
-		})
-	}
-	if err != nil {
+	options.MaxPause, options.LogCount = cmp.Or(options.MaxPause, PromisedMaxPause), max(options.LogCount, 1)
+	s := &Session{faultState: newFaultState(), options: options}
+	s.isFaultActive.Store(options.ExternalFaults)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if err := s.startLogs(ctx); err != nil {
+		for _, log := range s.logs {
+			log.abortLoad()
+			_, _ = log.finish() // It releases the checker.
+		}
 		s.closeClients()
 		return nil, err
-	}
-	s.isFaultActive.Store(options.ExternalFaults)
-	s.observer = newObserver(s.admin, s.checker, configuration)
-	writing, stopWriters := context.WithCancel(context.WithoutCancel(ctx))
-	reading, stopReaders := context.WithCancel(context.WithoutCancel(ctx))
-	s.stopWriters, s.stopReaders = stopWriters, stopReaders
-	s.readers.Go(func() { s.observer.sampleRepeatedly(reading) })
-	s.readers.Go(func() { s.querySavedOffsetRepeatedly(reading, s.client) })
-	if !options.ExternalWriter {
-		s.startReaders(reading)
-		s.startWriters(writing, s.connectWriters(ctx))
-		if options.SharedWriters > 0 {
-			s.startSharedWriters(writing)
-		}
 	}
 	return s, nil
 }
 
-func (s *Session) connect(ctx context.Context) (*topology.View, error) {
-	var err error
+func (s *Session) startLogs(ctx context.Context) (err error) {
 	if s.admin, err = admin.OpenClient(s.options.ContextPath); err != nil {
-		return nil, err
+		return err
 	}
 	clientOptions, err := client.LoadOptions(s.options.ContextPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if s.client, err = client.New(clientOptions); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	status, err := s.admin.WaitUntilWritable(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for s.options.SharedWriters > 0 && len(s.sharedClients) < sharedClientCount {
-		shared, err := s.newSharedClient()
+	for range sharedClientCount {
+		root, err := client.New(clientOptions)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		s.sharedClients = append(s.sharedClients, shared)
+		s.clients = append(s.clients, root)
 	}
-	bounds, err := s.client.GetBounds(ctx)
-	s.startOffset = bounds.SavedOffset
-	return status.Configuration, err
+	s.defaultLog, err = s.startLog(ctx, s.admin, s.options)
+	for number := 1; number < s.options.LogCount && err == nil; number++ {
+		err = s.createLog(ctx, fmt.Sprint("faults-", number))
+	}
+	return err
 }
 
 func (s *Session) closeClients() {
-	if s.cancelSharedCalls != nil {
-		s.cancelSharedCalls()
-	}
-	for _, shared := range s.sharedClients {
-		shared.Close()
-	}
-	if s.client != nil {
-		s.client.Close()
+	for _, root := range s.clients {
+		root.Close()
 	}
 	if s.admin != nil {
 		s.admin.Close()
 	}
 }
 
+func (s *Session) filterLogs(isSelected func(*logSession) bool) []*logSession {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.logs), func(log *logSession) bool { return !isSelected(log) })
+}
+
+// listLogs leaves out those whose deletion has begun.
+func (s *Session) listLogs() []*logSession {
+	return s.filterLogs(func(log *logSession) bool { return !log.isDeleting.Load() })
+}
+
+func (s *Session) listNamedLogs() []*logSession { return s.listLogs()[1:] }
+
+func (s *Session) isPassing() bool {
+	return len(s.filterLogs(func(log *logSession) bool { return !log.checker.IsPassing() })) == 0
+}
+
+// runForEachLog makes the calls concurrently.
+func runForEachLog(logs []*logSession, run func(*logSession) error) error {
+	failures := make([]error, len(logs))
+	var calls sync.WaitGroup
+	for index, log := range logs {
+		calls.Go(func() { failures[index] = describeFailure("log "+log.name, run(log)) })
+	}
+	calls.Wait()
+	return errors.Join(failures...)
+}
+
 // DescribeProgress returns a line about the run so far.
 func (s *Session) DescribeProgress() string {
 	configuration := s.admin.LearnConfiguration(nil)
 	return fmt.Sprintf("epoch %d, commit set %v, saved offset %d, all promises kept: %t",
-		configuration.Epoch, configuration.ListCommitSetNames(), s.checker.GetFloor(), s.checker.IsPassing())
+		configuration.Epoch, configuration.ListCommitSetNames(), s.defaultLog.checker.GetFloor(), s.isPassing())
 }
 
-// WaitForProgress waits until recordCount more records are saved.
+// WaitForProgress waits until recordCount more records are saved in each log.
 func (s *Session) WaitForProgress(ctx context.Context, recordCount int) error {
-	for target := s.checker.GetFloor() + ids.Offset(recordCount); s.checker.GetFloor() < target; {
-		if wait.Sleep(ctx, retryDelay) != nil {
-			return fmt.Errorf("the saved offset is %d, expected %d: %w", s.checker.GetFloor(), target, ctx.Err())
-		}
-	}
-	return nil
+	return runForEachLog(s.listLogs(), func(log *logSession) error { return log.waitForRecords(ctx, recordCount) })
 }
 
-// Finish stops the load, waits for the cluster to recover, reads every node's
-// log, and returns the verdicts. An error means that the run was not checked to
+// Finish stops the load, waits for the cluster to recover, reads every replica,
+// and returns the verdicts. An error means that the run was not checked to
 // its end; the report is returned too.
 func (s *Session) Finish(ctx context.Context) (*history.Report, error) {
 	defer s.closeClients()
-	s.stopWriters()
 	// After a violation, the cluster may never recover.
 	timeout := recoveryTimeout
-	if !s.checker.IsPassing() {
+	if !s.isPassing() {
 		timeout /= 8
 	}
-	recovering, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_, recoveryErr := devcluster.WaitForStatus(recovering, s.admin, devcluster.FindHealthProblem)
-	s.writers.Wait()
-	firstRetained := s.checker.GetFloor()
-	if recoveryErr == nil {
-		firstRetained, recoveryErr = s.checkFinalState(ctx)
+	err := errors.Join(s.stopDeletedLogs(ctx), runForEachLog(s.listLogs(), func(log *logSession) error { return log.stopLoad(ctx, timeout) }))
+	// It comes last, so that it has every version of the cluster's record that another log has used.
+	err = errors.Join(ctx.Err(), err, s.defaultLog.observer.fetchHistory(ctx))
+	versions := s.defaultLog.observer.replayHistory(nil)
+	report, checkerErr := s.defaultLog.finish()
+	for _, log := range s.logs[1:] {
+		log.observer.replayHistory(versions)
+		logReport, logErr := log.finish()
+		report.AddLog(log.name, logReport)
+		checkerErr = errors.Join(checkerErr, logErr)
 	}
-	s.stopReaders()
-	s.readers.Wait()
-	if ctx.Err() == nil {
-		s.checker.RecordCheck(history.PromiseRightAnswers, describeFailure("the cluster did not recover", recoveryErr))
-	}
-	historyErr := s.observer.replayHistory(ctx)
-	report, err := s.checker.Finish(firstRetained)
-	report.HTTPAppends, report.HTTPRetries, report.HTTPRecordsRead = s.httpAppendCount.Load(), s.httpRetryCount.Load(), s.httpRecordCount.Load()
-	return report, errors.Join(ctx.Err(), historyErr, err)
+	return report, errors.Join(err, checkerErr)
 }
 
 func describeFailure(description string, err error) error {

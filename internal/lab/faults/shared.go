@@ -39,20 +39,18 @@ func pickSize(minimum, maximum int) int {
 	return int(float64(minimum+1)*math.Pow(float64(maximum+1)/float64(minimum+1), rand.Float64())) - 1
 }
 
-func (s *Session) newSharedClient() (*client.Client, error) {
+func (s *logSession) newSharedClient() (*client.Client, error) {
 	options, err := client.LoadOptions(s.options.ContextPath)
 	if err != nil {
 		return nil, err
 	}
-	options.BufferBytes = sharedBufferBytes
+	options.Log, options.BufferBytes = s.name, sharedBufferBytes
 	return client.New(options)
 }
 
 // startSharedWriters starts the goroutines that use the shared clients for
 // everything at once, as those of an application do.
-func (s *Session) startSharedWriters(ctx context.Context) {
-	calling, cancel := extendContext(ctx)
-	s.cancelSharedCalls = cancel
+func (s *logSession) startSharedWriters(ctx, calling context.Context) {
 	for _, shared := range s.sharedClients {
 		s.writers.Go(func() { s.querySavedOffsetRepeatedly(ctx, shared) })
 	}
@@ -75,8 +73,8 @@ func (s *Session) startSharedWriters(ctx context.Context) {
 	}
 }
 
-func (s *Session) callSharedClient(ctx context.Context, shared *client.Client) {
-	w := &writer{session: s, client: shared, records: s.newRecords()}
+func (s *logSession) callSharedClient(ctx context.Context, shared *client.Client) {
+	w := &writer{log: s, client: shared, records: s.newRecords()}
 	switch rand.N(16) {
 	case 0:
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -95,11 +93,11 @@ func (s *Session) callSharedClient(ctx context.Context, shared *client.Client) {
 	}
 }
 
-func (s *Session) getRecordLimit() int {
+func (s *logSession) getRecordLimit() int {
 	return min(s.options.MaxRecordBytes, int(s.admin.LearnConfiguration(nil).Policy.MaxRecordBytes))
 }
 
-func (s *Session) pickLargeSize() int {
+func (s *logSession) pickLargeSize() int {
 	limit := s.getRecordLimit()
 	if rand.N(5) == 0 {
 		return limit
@@ -109,10 +107,10 @@ func (s *Session) pickLargeSize() int {
 
 // appendLargeRecord also reads the record back, since a small history window may
 // release it before the followers have it.
-func (s *Session) appendLargeRecord(ctx context.Context, byteCount int) {
+func (s *logSession) appendLargeRecord(ctx context.Context, byteCount int) {
 	s.largeRecordMutex.Lock()
 	defer s.largeRecordMutex.Unlock()
-	w, data := &writer{session: s, client: s.sharedClients[rand.N(sharedClientCount)]}, newRecord(byteCount)
+	w, data := &writer{log: s, client: s.sharedClients[rand.N(sharedClientCount)]}, newRecord(byteCount)
 	call := s.checker.BeginAppend(data)
 	offset, err := w.client.Append(ctx, data)
 	if byteCount > minRecordLimit && isTooLarge(err) {
@@ -125,13 +123,13 @@ func (s *Session) appendLargeRecord(ctx context.Context, byteCount int) {
 }
 
 // suspendLargeRecords is for the episodes that measure waits or bytes.
-func (s *Session) suspendLargeRecords() (resume func()) {
+func (s *logSession) suspendLargeRecords() (resume func()) {
 	s.largeRecordMutex.Lock()
 	return s.largeRecordMutex.Unlock
 }
 
 // waitForSharedClients returns once each has saved an append behind its backlog.
-func (s *Session) waitForSharedClients(ctx context.Context) error {
+func (s *logSession) waitForSharedClients(ctx context.Context) error {
 	for _, shared := range s.sharedClients {
 		if err := s.appendChecked(ctx, shared, newRecord(maxSmallBytes)); err != nil {
 			return describeFailure("a shared client did not recover", err)
@@ -141,9 +139,9 @@ func (s *Session) waitForSharedClients(ctx context.Context) error {
 }
 
 // appendChecked appends one record, and tells the checker.
-func (s *Session) appendChecked(ctx context.Context, through *client.Client, data []byte) error {
+func (s *logSession) appendChecked(ctx context.Context, through *client.Client, data []byte) error {
 	call := s.checker.BeginAppend(data)
 	offset, err := through.Append(ctx, data)
-	(&writer{session: s}).recordOutcome(ctx, call, offset, err)
+	(&writer{log: s}).recordOutcome(ctx, call, offset, err)
 	return err
 }

@@ -49,7 +49,7 @@ func (e *episode) slowCommitSetMember(ctx context.Context) error {
 	name := pickElement(e.random, e.configuration.ListCommitSetNames())
 	limits := e.pickLimits()
 	e.Log("  limit %s to %+v", name, limits)
-	if err := errors.Join(e.Limit(limits, name), wait.Sleep(ctx, slowDuration), e.waitForProgress(ctx)); err != nil {
+	if err := errors.Join(e.Limit(limits, name), wait.Sleep(ctx, slowDuration), e.target.waitForProgress(ctx)); err != nil {
 		return err
 	}
 	return e.RestoreAll()
@@ -77,16 +77,16 @@ func (e *episode) flapSyncStandby(ctx context.Context) error {
 // slowAsyncStandbys gives every async standby flushes that outlast the longest
 // acceptable pause, so that any commit which waits for one is a violation.
 func (e *episode) slowAsyncStandbys(ctx context.Context) error {
-	defer e.session.suspendLargeRecords()()
+	defer e.target.suspendLargeRecords()()
 	names, err := e.listLastingAsyncStandbys(ctx)
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	limits := devcluster.Limits{FlushDelay: e.session.options.MaxPause + PromisedMaxPause, EgressBytesPerSecond: 100e3}
+	limits := devcluster.Limits{FlushDelay: e.target.options.MaxPause + PromisedMaxPause, EgressBytesPerSecond: 100e3}
 	e.Log("  limit %s to %+v", strings.Join(names, " "), limits)
 	start := time.Now()
-	err = errors.Join(e.cluster.SetLimits(limits, names...), wait.Sleep(ctx, slowDuration), e.waitForProgress(ctx))
-	e.session.checker.RecordAsyncSlowdown("slow disks and links of "+strings.Join(names, " "), history.Interval{Start: start, End: time.Now()})
+	err = errors.Join(e.cluster.SetLimits(limits, names...), wait.Sleep(ctx, slowDuration), e.target.waitForProgress(ctx))
+	e.target.checker.RecordAsyncSlowdown("slow disks and links of "+strings.Join(names, " "), history.Interval{Start: start, End: time.Now()})
 	return errors.Join(err, e.RestoreAll())
 }
 

@@ -34,7 +34,7 @@ const (
 // writer is one connection. Its calls outlive the context that paces it, so
 // that stopping the load leaves no outcome open.
 type writer struct {
-	session *Session
+	log     *logSession
 	client  *client.Client
 	records [][]byte
 }
@@ -49,7 +49,7 @@ type connection struct {
 	recordCount int
 }
 
-func (s *Session) listConnections() []connection {
+func (s *logSession) listConnections() []connection {
 	connections := []connection{
 		s.newConnection(0, (*writer).appendConditionally),
 		s.newConnection(0, (*writer).appendConditionally),
@@ -76,19 +76,19 @@ func (s *Session) listConnections() []connection {
 	return connections
 }
 
-func (s *Session) newConnection(recordCount int, step func(*writer, context.Context)) connection {
-	w := &writer{session: s, client: s.client.Clone(), records: s.newRecords()}
+func (s *logSession) newConnection(recordCount int, step func(*writer, context.Context)) connection {
+	w := &writer{log: s, client: s.newWriterClient(), records: s.newRecords()}
 	return connection{w.client.Connect, w.client.Close, func(ctx context.Context) { step(w, ctx); s.varyRecords(w.records) }, recordCount}
 }
 
-func (s *Session) newHTTPConnection(recordCount int, step func(*httpWriter, context.Context)) connection {
+func (s *logSession) newHTTPConnection(recordCount int, step func(*httpWriter, context.Context)) connection {
 	w := s.newHTTPWriter()
 	return connection{w.connect, w.close, func(ctx context.Context) { step(w, ctx); s.varyRecords(w.records) }, recordCount}
 }
 
 // connectWriters opens every connection before the load starts, so that no
 // append's wait includes the first handshakes.
-func (s *Session) connectWriters(ctx context.Context) []connection {
+func (s *logSession) connectWriters(ctx context.Context) []connection {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	connections := s.listConnections()
@@ -101,26 +101,24 @@ func (s *Session) connectWriters(ctx context.Context) []connection {
 	return connections
 }
 
-func (s *Session) startWriters(ctx context.Context, connections []connection) {
+func (s *logSession) startWriters(ctx, calling context.Context, connections []connection) {
 	activeShare := 1 - idleDuration.Seconds()
 	interval := time.Duration(activeShare * float64(time.Second) * float64(s.options.Connections) / float64(s.options.Rate))
 	for _, c := range connections {
 		s.writers.Go(func() {
 			defer c.close()
-			calling, cancel := extendContext(ctx)
-			defer cancel()
 			if c.recordCount > 0 {
 				repeatPaced(ctx, interval*time.Duration(c.recordCount), func() { c.step(calling) })
 				return
 			}
-			for wait.Sleep(ctx, conditionalInterval) == nil {
+			for wait.Sleep(ctx, s.scale(conditionalInterval)) == nil {
 				c.step(calling)
 			}
 		})
 	}
 }
 
-func (s *Session) newRecords() (records [][]byte) {
+func (s *logSession) newRecords() (records [][]byte) {
 	for range atomicSize {
 		byteCount := s.options.RecordBytes
 		if s.options.MaxRecordBytes > 0 {
@@ -132,7 +130,7 @@ func (s *Session) newRecords() (records [][]byte) {
 }
 
 // varyRecords replaces records if the load mixes sizes.
-func (s *Session) varyRecords(records [][]byte) {
+func (s *logSession) varyRecords(records [][]byte) {
 	if s.options.MaxRecordBytes > 0 {
 		copy(records, s.newRecords())
 	}
@@ -163,13 +161,13 @@ func repeatPaced(ctx context.Context, interval time.Duration, step func()) {
 }
 
 func (w *writer) appendRecords(ctx context.Context, recordCount int) {
-	call := w.session.checker.BeginAppend(w.records[:recordCount]...)
+	call := w.log.checker.BeginAppend(w.records[:recordCount]...)
 	offset, err := w.client.Append(ctx, w.records[:recordCount]...)
 	w.recordOutcome(ctx, call, offset, err)
 }
 
 // shortenTimeout has no effect while the cluster has no fault.
-func (s *Session) shortenTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+func (s *logSession) shortenTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	if !s.isFaultActive.Load() {
 		return ctx, func() {}
 	}
@@ -177,13 +175,13 @@ func (s *Session) shortenTimeout(ctx context.Context) (context.Context, context.
 }
 
 func (w *writer) appendWithShortTimeout(ctx context.Context) {
-	ctx, cancel := w.session.shortenTimeout(ctx)
+	ctx, cancel := w.log.shortenTimeout(ctx)
 	defer cancel()
 	w.appendRecords(ctx, 1)
 }
 
 func (w *writer) appendConditionally(ctx context.Context) {
-	call := w.session.checker.BeginAppend(w.records[0])
+	call := w.log.checker.BeginAppend(w.records[0])
 	call.ExpectedOffset = new(call.GetFloor())
 	offset, err := w.client.AppendAt(ctx, *call.ExpectedOffset, w.records[0])
 	w.recordOutcome(ctx, call, offset, err)
@@ -192,19 +190,19 @@ func (w *writer) appendConditionally(ctx context.Context) {
 func (w *writer) appendPipelined(ctx context.Context) {
 	if rand.N(2) == 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = w.session.shortenTimeout(ctx)
+		ctx, cancel = w.log.shortenTimeout(ctx)
 		defer cancel()
 	}
 	pipeline := w.client.NewPipeline(ctx)
 	var calls []history.AppendCall
 	var nextOffset client.Offset
 	for range pipelineDepth {
-		call := w.session.checker.BeginAppend(w.records[0])
+		call := w.log.checker.BeginAppend(w.records[0])
 		calls = append(calls, call)
 		recordResult := func(offset client.Offset, err error) {
 			w.recordOutcome(ctx, call, offset, err)
 			if err == nil && offset < nextOffset {
-				w.session.checker.RecordCheck(history.PromiseRightAnswers,
+				w.log.checker.RecordCheck(history.PromiseRightAnswers,
 					fmt.Errorf("a pipelined append received offset %d, before its predecessor at %d", offset, nextOffset-1))
 			}
 			nextOffset = offset + 1
@@ -214,12 +212,12 @@ func (w *writer) appendPipelined(ctx context.Context) {
 		}
 	}
 	if pipeline.Close() != nil {
-		w.session.checker.RecordFailedPipeline(calls)
+		w.log.checker.RecordFailedPipeline(calls)
 	}
 }
 
 func (w *writer) recordOutcome(ctx context.Context, call history.AppendCall, offset client.Offset, err error) {
-	checker := w.session.checker
+	checker := w.log.checker
 	if err == nil {
 		checker.RecordSaved(call, offset)
 		return
@@ -233,7 +231,7 @@ func (w *writer) recordOutcome(ctx context.Context, call history.AppendCall, off
 	} else {
 		checker.RecordUnknown(call)
 	}
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && !w.log.isExplainedByDeletion(err) {
 		checker.RecordCheck(history.PromiseRightAnswers, fmt.Errorf("an append failed before its context ended: %w", err))
 	}
 }

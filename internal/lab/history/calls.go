@@ -58,6 +58,7 @@ func (c *Checker) RecordSaved(call AppendCall, offset ids.Offset) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.report.Saved++
+	c.checkNotDeleted(call.Call, "an append")
 	c.recordWait(call, false)
 	if c.report.countCheck(PromiseRightAnswers, offset >= call.floor) {
 		c.report.describeViolation(PromiseRightAnswers, "append %d received offset %d, but offset %d was saved before it began", call.number, offset, call.floor)
@@ -141,7 +142,11 @@ func (c *Checker) RecordRead(node string, expectedOffset, offset ids.Offset, dat
 		c.report.describeViolation(PromiseBytesIntact, "%s returned %d bytes at offset %d that do not match their checksum", node, len(data), offset)
 		return
 	}
-	sent := (isShort || id.runID == c.runID && id.number <= c.lastNumber) && offset >= c.options.StartOffset+ids.Offset(id.index)
+	if !isShort && c.report.countCheck(PromiseLogsIsolated, id.runID == c.runID) {
+		c.report.describeViolation(PromiseLogsIsolated, "%s returned a record at offset %d that was not sent to this log", node, offset)
+		return
+	}
+	sent := (isShort || id.number <= c.lastNumber) && offset >= c.options.StartOffset+ids.Offset(id.index)
 	if c.report.countCheck(PromiseReadsArePrefix, sent && offset == expectedOffset) {
 		c.report.describeViolation(PromiseReadsArePrefix, "%s returned %d bytes at offset %d (expected offset %d, sent by this run %t)",
 			node, len(data), offset, expectedOffset, sent)
@@ -181,6 +186,7 @@ func (c *Checker) RecordFreshRead(call Call, node string, maxLag time.Duration, 
 }
 
 func (c *Checker) observeEnd(call Call, endOffset ids.Offset, source string) {
+	c.checkNotDeleted(call, source)
 	c.report.check(PromiseRightAnswers, endOffset >= call.floor,
 		"%s returned saved offset %d, but offset %d was saved before it began", source, endOffset, call.floor)
 	if c.raiseFloor(endOffset, source) && endOffset >= c.options.StartOffset {

@@ -11,6 +11,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -28,6 +29,8 @@ type Options struct {
 	StartOffset ids.Offset
 	// MaxPause is the longest wait that an async change may cause.
 	MaxPause time.Duration
+	// Faults is shared by the checkers of one cluster's logs. It defaults to an empty one.
+	Faults *FaultTimeline
 	// ExternalFaults means that faults happen without RecordFault, so the checks
 	// that ask whether an event had a cause are skipped.
 	ExternalFaults bool
@@ -36,7 +39,7 @@ type Options struct {
 	ExternalWriter bool
 }
 
-// Checker checks one run. It is safe for concurrent use.
+// Checker checks one log during one run. It is safe for concurrent use.
 type Checker struct {
 	options Options
 	runID   uint64
@@ -53,6 +56,9 @@ type Checker struct {
 	unknownShortCount int
 	// failedPipelines holds the append numbers of each, in order of submission.
 	failedPipelines [][]uint64
+
+	// deletedAt is when the log's deletion returned, or zero.
+	deletedAt time.Time
 
 	timeline timeline
 	cluster  clusterState
@@ -72,6 +78,7 @@ func NewChecker(options Options) (*Checker, error) {
 	if err != nil {
 		return nil, errors.Join(err, offsets.close(), appends.close())
 	}
+	options.Faults = cmp.Or(options.Faults, &FaultTimeline{})
 	return &Checker{
 		options: options, runID: rand.Uint64(), report: newReport(), floor: options.StartOffset,
 		timeline: timeline{pendingAppends: map[uint64]time.Time{}},
@@ -100,12 +107,28 @@ func (c *Checker) RecordCheck(promise Promise, failure error) {
 	c.report.check(promise, failure == nil, "%v", failure)
 }
 
+// RecordDeletion records that the log's deletion has returned. No later call may be acknowledged, or learn the log's end.
+func (c *Checker) RecordDeletion() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.deletedAt, c.report.DeletedLogs = time.Now(), 1
+}
+
+// checkNotDeleted is for a call that only an existing log can answer.
+func (c *Checker) checkNotDeleted(call Call, description string) {
+	if !c.deletedAt.IsZero() {
+		c.report.check(PromiseLogsIsolated, call.start.Before(c.deletedAt),
+			"%s succeeded, but began %v after the log's deletion had returned", description, call.start.Sub(c.deletedAt))
+	}
+}
+
 // Finish makes the checks that need the whole run, and returns the report. The
 // caller must first have read the log from firstRetained to its end. An error
 // means that the checker itself failed.
 func (c *Checker) Finish(firstRetained ids.Offset) (*Report, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.report.Faults = c.options.Faults.getCount()
 	c.checkEpochs()
 	c.checkReleases()
 	if !c.options.ExternalWriter {

@@ -139,7 +139,7 @@ func TestCorrectHistoryPassesAndExercisesEveryPromise(t *testing.T) {
 	unknown, refused, atomic := s.sendAppend(1), s.sendAppend(1), s.sendAppend(3)
 	s.RecordUnknown(unknown.AppendCall)
 	s.RecordRefused(refused.AppendCall)
-	s.RecordFault("a", EffectStopped)
+	s.options.Faults.RecordFault("a", EffectStopped)
 	s.sampleNode(2, func(sample *Sample, _ *wire.NodeStatus) { sample.HaltedNodes = []string{"a"} })
 	s.failOver(2, topology.Vote{Witness: 5, Epoch: 4}, topology.Vote{Witness: 6, Epoch: 4})
 	s.readAppend(atomic, 2)
@@ -150,7 +150,7 @@ func TestCorrectHistoryPassesAndExercisesEveryPromise(t *testing.T) {
 	s.RecordRead("d", 5, 5, []byte("short"))
 	s.RecordSaved(s.BeginAppend(nil), 6)
 	s.RecordRead("d", 6, 6, nil)
-	s.RecordFault("d", EffectDiskReplaced)
+	s.options.Faults.RecordFault("d", EffectDiskReplaced)
 	s.dropHold()
 	s.removeAsyncStandby()
 	s.sampleNode(2, leadTerm)
@@ -188,7 +188,7 @@ var violations = []struct {
 	{"vote repeated", 3, "1 of 3 votes", func(s *script) { s.failOver(2, majority[0], majority[0]) }},
 	{"vote of a learner", 3, "1 of 3 votes", func(s *script) { s.failOver(2, majority[0], topology.Vote{Witness: 8, Epoch: 2}) }},
 	{"false failover", 3, "had no fault", func(s *script) {
-		s.RecordFault("d", EffectStopped)
+		s.options.Faults.RecordFault("d", EffectStopped)
 		s.failOver(2, majority...)
 	}},
 	{"switchover without consent", 3, "consent", func(s *script) { s.startTerm(topology.Change{Kind: topology.KindSwitchover}, 2) }},
@@ -205,6 +205,33 @@ var violations = []struct {
 	{"failover during a change", 4, "new term", func(s *script) {
 		s.RecordAsyncChange("remove", Interval{Start: time.Now()})
 		s.failOver(2, majority...)
+	}},
+	{"slow append during a move", 4, "waited over", func(s *script) {
+		s.RecordMove("place", Interval{Start: time.Now()})
+		sent := s.sendAppend(1)
+		sent.start = sent.start.Add(-time.Hour)
+		s.RecordSaved(sent.AppendCall, 0)
+	}},
+	{"failover during a move", 4, "new term", func(s *script) {
+		s.RecordMove("place", Interval{Start: time.Now()})
+		s.failOver(2, majority...)
+	}},
+	{"refusal during the deletion of another log", 15, "appends failed", func(s *script) {
+		s.RecordOtherLogsChange("delete", Interval{Start: time.Now()})
+		s.RecordRefused(s.sendAppend(1).AppendCall)
+	}},
+	{"record of another log", 15, "not sent to this log", func(s *script) {
+		sent := s.sendAppend(1)
+		recordIdentity{runID: s.runID + 1, number: sent.number, count: 1}.encode(sent.records[0])
+		s.readAppend(sent, 0)
+	}},
+	{"append to a deleted log", 15, "an append succeeded", func(s *script) {
+		s.RecordDeletion()
+		s.saveAppend()
+	}},
+	{"query of a deleted log", 15, "a query succeeded", func(s *script) {
+		s.RecordDeletion()
+		s.RecordSavedOffset(s.BeginCall(), 0)
 	}},
 	{"gap in a failed pipeline", 11, "append 1 is not before it", func(s *script) {
 		lost := s.sendAppend(1)
@@ -293,8 +320,8 @@ var violations = []struct {
 		s.commitChange(topology.Change{Kind: topology.KindSetCommitSet}, func(c *topology.View) { c.Policy.SyncStandbys = 1 })
 	}},
 	{"paused standby needs a resync", 9, "disk is intact", func(s *script) {
-		s.RecordFault("d", EffectDiskReplaced)()
-		s.RecordFault("d", EffectPaused)
+		s.options.Faults.RecordFault("d", EffectDiskReplaced)()
+		s.options.Faults.RecordFault("d", EffectPaused)
 		s.dropHold()
 	}},
 	{"retry stored twice", 10, "is at offset 0", func(s *script) { s.readAppend(s.saveAppend(), 1) }},

@@ -67,8 +67,8 @@ func (c *Checker) checkAppointment(epoch Epoch, termStart time.Time) {
 	}
 	// A process can be appointed just after it was killed.
 	primary := previous.FindMember(previous.Primary().Member).Name
-	unreachable := c.timeline.hasFault(primary, Interval{Start: termStart.Add(-voteLifetime), End: change.Time}, EffectStopped) ||
-		c.timeline.hasFault(primary, Interval{Start: change.Time.Add(-voteLifetime), End: change.Time}, EffectPaused, EffectPartitioned)
+	unreachable := c.options.Faults.hasFault(primary, Interval{Start: termStart.Add(-voteLifetime), End: change.Time}, EffectStopped) ||
+		c.options.Faults.hasFault(primary, Interval{Start: change.Time.Add(-voteLifetime), End: change.Time}, EffectPaused, EffectPartitioned)
 	c.report.check(PromiseFailoverByMajority, unreachable, "epoch %d deposes %s at %s, when it had no fault", number, primary, formatTime(change.Time))
 }
 
@@ -113,7 +113,7 @@ func (c *Checker) checkResyncs(epoch Epoch) {
 		before := epoch.Previous.FindMember(member.ID)
 		isDeactivated := before != nil && before.State == topology.StateActive && member.State != topology.StateActive
 		c.report.check(PromiseNoResyncAfterPause,
-			!isDeactivated || c.timeline.hasFault(member.Name, Interval{Start: epoch.Change.Time, End: epoch.Change.Time}, EffectDiskReplaced),
+			!isDeactivated || c.options.Faults.hasFault(member.Name, Interval{Start: epoch.Change.Time, End: epoch.Change.Time}, EffectDiskReplaced),
 			"epoch %d makes %s resync although its disk is intact", epoch.Current.Epoch, member.Name)
 	}
 }

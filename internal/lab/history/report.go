@@ -25,6 +25,7 @@ const (
 	PromiseBytesIntact
 	PromiseAsyncLags
 	PromiseHistoryKept
+	PromiseLogsIsolated
 )
 
 var promiseDescriptions = [...]string{
@@ -42,6 +43,7 @@ var promiseDescriptions = [...]string{
 	"a record is read back with the bytes that were passed",
 	"a slow async standby does not delay commits",
 	"no routine change removes log that a history window covers",
+	"logs are isolated, also from a deleted one of the same name",
 }
 
 const maxExampleCount = 5
@@ -59,6 +61,9 @@ type Verdict struct {
 
 // Counts summarizes the client calls of a run.
 type Counts struct {
+	// Logs counts a name again each time that it is created, and includes DeletedLogs.
+	Logs               uint64 `json:"logs"`
+	DeletedLogs        uint64 `json:"deleted_logs"`
 	Saved              uint64 `json:"saved"`
 	Refused            uint64 `json:"refused"`
 	Unknown            uint64 `json:"unknown"`
@@ -91,8 +96,30 @@ func (r *Report) IsPassing() bool {
 	return !slices.ContainsFunc(r.Verdicts, func(verdict Verdict) bool { return verdict.ViolationCount > 0 })
 }
 
+// AddLog adds the report of a further log of the same run.
+func (r *Report) AddLog(name string, other *Report) {
+	r.Counts = Counts{
+		Logs: r.Logs + other.Logs, DeletedLogs: r.DeletedLogs + other.DeletedLogs,
+		Saved: r.Saved + other.Saved, Refused: r.Refused + other.Refused, Unknown: r.Unknown + other.Unknown,
+		Conflicts: r.Conflicts + other.Conflicts, SavedOffsetQueries: r.SavedOffsetQueries + other.SavedOffsetQueries,
+		RecordsRead: r.RecordsRead + other.RecordsRead, ReleasedUnread: r.ReleasedUnread + other.ReleasedUnread,
+		Failovers: r.Failovers + other.Failovers, Epochs: r.Epochs + other.Epochs,
+		Faults: max(r.Faults, other.Faults), MaxRecordBytes: max(r.MaxRecordBytes, other.MaxRecordBytes),
+		HTTPAppends: r.HTTPAppends + other.HTTPAppends, HTTPRetries: r.HTTPRetries + other.HTTPRetries,
+		HTTPRecordsRead: r.HTTPRecordsRead + other.HTTPRecordsRead,
+	}
+	for index, added := range other.Verdicts {
+		verdict := &r.Verdicts[index]
+		verdict.CheckCount += added.CheckCount
+		verdict.ViolationCount += added.ViolationCount
+		for _, example := range added.Examples[:min(len(added.Examples), maxExampleCount-len(verdict.Examples))] {
+			verdict.Examples = append(verdict.Examples, "log "+name+": "+example)
+		}
+	}
+}
+
 func newReport() Report {
-	var report Report
+	report := Report{Counts: Counts{Logs: 1}}
 	for index, description := range promiseDescriptions {
 		report.Verdicts = append(report.Verdicts, Verdict{Promise: Promise(index + 1), Description: description})
 	}

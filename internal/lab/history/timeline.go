@@ -3,7 +3,10 @@ package history
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // Effect is what a fault does to a process.
@@ -39,54 +42,80 @@ type Fault struct {
 type asyncChange struct {
 	promise     Promise
 	description string
+	isMove      bool
 	Interval
 }
 
 // timeline holds the rare events of a run.
 type timeline struct {
-	faults       []*Fault
 	asyncChanges []asyncChange
-	// pauses is the union of the appends that failed or exceeded MaxPause.
-	pauses []Interval
+	// pauses is the union of the appends that failed or exceeded MaxPause, and longWaits that of the latter.
+	pauses, longWaits []Interval
 	// pendingAppends has the start of each append without an outcome, by its number.
 	pendingAppends map[uint64]time.Time
 }
 
+// FaultTimeline holds the faults of a cluster. It is safe for concurrent use, and its zero value is empty.
+type FaultTimeline struct {
+	mutex  sync.Mutex
+	faults []*Fault
+}
+
 // RecordFault records a fault that starts now. Call it just before injecting
 // the fault, and the returned function just after undoing it.
-func (c *Checker) RecordFault(node string, effect Effect) (end func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (t *FaultTimeline) RecordFault(node string, effect Effect) (end func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	fault := &Fault{Node: node, Effect: effect, Interval: Interval{Start: time.Now()}}
-	c.timeline.faults = append(c.timeline.faults, fault)
-	c.report.Faults++
+	t.faults = append(t.faults, fault)
 	return func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		fault.End = time.Now()
 	}
+}
+
+func (t *FaultTimeline) getCount() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return uint64(len(t.faults))
+}
+
+func (t *FaultTimeline) hasFault(node string, interval Interval, effects ...Effect) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.faults, func(fault *Fault) bool {
+		return fault.Node == node && slices.Contains(effects, fault.Effect) && fault.overlaps(interval)
+	})
+}
+
+// RecordMove records that replicas or primaries moved during interval, while the cluster had no fault.
+// That allows a switchover, and so the refusal that refers an HTTP client to the new primary, but no failover or long wait.
+func (c *Checker) RecordMove(description string, interval Interval) {
+	c.recordChange(asyncChange{promise: PromiseAsyncChangeWithoutPause, description: description, Interval: interval, isMove: true})
 }
 
 // RecordAsyncChange records that an async standby was added or removed during
 // interval, while the cluster had no fault.
 func (c *Checker) RecordAsyncChange(description string, interval Interval) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.timeline.asyncChanges = append(c.timeline.asyncChanges, asyncChange{PromiseAsyncChangeWithoutPause, description, interval})
+	c.recordChange(asyncChange{promise: PromiseAsyncChangeWithoutPause, description: description, Interval: interval})
 }
 
 // RecordAsyncSlowdown records that async standbys had slow disks or links during
 // interval, while the cluster had no other fault.
 func (c *Checker) RecordAsyncSlowdown(description string, interval Interval) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.timeline.asyncChanges = append(c.timeline.asyncChanges, asyncChange{PromiseAsyncLags, description, interval})
+	c.recordChange(asyncChange{promise: PromiseAsyncLags, description: description, Interval: interval})
 }
 
-func (t *timeline) hasFault(node string, interval Interval, effects ...Effect) bool {
-	return slices.ContainsFunc(t.faults, func(fault *Fault) bool {
-		return fault.Node == node && slices.Contains(effects, fault.Effect) && fault.overlaps(interval)
-	})
+// RecordOtherLogsChange records that only other logs were created, deleted or moved during interval, while the cluster had no fault.
+func (c *Checker) RecordOtherLogsChange(description string, interval Interval) {
+	c.recordChange(asyncChange{promise: PromiseLogsIsolated, description: description, Interval: interval})
+}
+
+func (c *Checker) recordChange(change asyncChange) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.timeline.asyncChanges = append(c.timeline.asyncChanges, change)
 }
 
 // HasPendingAppend reports whether an append that began before instant has no outcome yet.
@@ -99,31 +128,42 @@ func (c *Checker) HasPendingAppend(instant time.Time) bool {
 func (c *Checker) recordWait(call AppendCall, failed bool) {
 	delete(c.timeline.pendingAppends, call.number)
 	wait := Interval{Start: call.start, End: time.Now()}
-	if !failed && wait.End.Sub(wait.Start) <= c.options.MaxPause {
-		return
+	isLong := wait.End.Sub(wait.Start) > c.options.MaxPause
+	if isLong {
+		c.timeline.longWaits = addToUnion(c.timeline.longWaits, wait)
 	}
-	pauses := c.timeline.pauses
+	if isLong || failed {
+		c.timeline.pauses = addToUnion(c.timeline.pauses, wait)
+	}
+}
+
+// addToUnion requires that wait ends after all of pauses.
+func addToUnion(pauses []Interval, wait Interval) []Interval {
 	for len(pauses) > 0 && pauses[len(pauses)-1].overlaps(wait) {
 		if previous := pauses[len(pauses)-1]; previous.Start.Before(wait.Start) {
 			wait.Start = previous.Start
 		}
 		pauses = pauses[:len(pauses)-1]
 	}
-	pauses = append(pauses, wait)
-	c.timeline.pauses = pauses
+	return append(pauses, wait)
 }
 
 func (c *Checker) checkAsyncChanges() {
 	for _, change := range c.timeline.asyncChanges {
 		var pause Interval
-		index := slices.IndexFunc(c.timeline.pauses, change.overlaps)
+		pauses := c.timeline.pauses
+		if change.isMove {
+			pauses = c.timeline.longWaits
+		}
+		index := slices.IndexFunc(pauses, change.overlaps)
 		if index >= 0 {
-			pause = c.timeline.pauses[index]
+			pause = pauses[index]
 		}
 		c.report.check(change.promise, index < 0, "during %q, appends failed or waited over %v from %s to %s",
 			change.description, c.options.MaxPause, formatTime(pause.Start), formatTime(pause.End))
 		newTerm := slices.ContainsFunc(c.cluster.epochs, func(epoch Epoch) bool {
-			return epoch.startsTerm() && change.overlaps(Interval{Start: epoch.Change.Time, End: epoch.Change.Time})
+			isAllowed := change.isMove && epoch.Change.Kind == topology.KindSwitchover
+			return epoch.startsTerm() && !isAllowed && change.overlaps(Interval{Start: epoch.Change.Time, End: epoch.Change.Time})
 		})
 		c.report.check(change.promise, !newTerm, "a new term began during %q", change.description)
 	}

@@ -1,0 +1,52 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/operations/admin"
+)
+
+// GetLogName returns the name of the log with the given index.
+func GetLogName(logIndex int) string { return fmt.Sprint("bench-", logIndex+1) }
+
+// CreateLogs creates those of the first logCount logs that do not exist, and returns how long it took until all were writable.
+func CreateLogs(ctx context.Context, cluster *admin.Client, logCount int) (time.Duration, error) {
+	var request admin.CreateLogsRequest
+	for index := range logCount {
+		request.Names = append(request.Names, GetLogName(index))
+	}
+	start := time.Now()
+	created, err := cluster.CreateLogs(ctx, request)
+	if err != nil {
+		return 0, err
+	}
+	progress, err := cluster.WaitUntilLogsAreWritable(ctx, created.Logs, nil)
+	if !progress.Done {
+		return 0, fmt.Errorf("the logs are created, but not writable: %s: %w", progress.Message, cmp.Or(err, admin.ErrRefused))
+	}
+	return time.Since(start), nil
+}
+
+// logsTarget gives each Writer a handle of its own.
+type logsTarget struct {
+	*LogTarget
+	options Options
+}
+
+// ForLogs returns the target of a run with Options.ActiveLogs. Its handles use the clients of ShareClients, which must precede it.
+func (t *LogTarget) ForLogs(options Options) MultiLogTarget { return &logsTarget{t, options} }
+
+// Connect implements Target.
+func (t *logsTarget) Connect(ctx context.Context, index int) (Writer, error) {
+	// The writers of one log use different clients, and so do the busiest logs.
+	logIndex, rank := t.options.getLogIndex(uint32(index)), index/t.options.ActiveLogs
+	return connectWriter(ctx, t.shared[(logIndex+rank)%len(t.shared)].Log(GetLogName(logIndex)))
+}
+
+// GetSource implements MultiLogTarget.
+func (t *logsTarget) GetSource(logIndex int) Source {
+	return &LogTarget{ReadOptions: t.ReadOptions, root: t.root.Log(GetLogName(logIndex))}
+}
