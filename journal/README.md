@@ -53,6 +53,7 @@ has the current figures.
 | [lost-storage](lost-storage.md) | How does a node notice storage that is gone, foreign or unreadable? |
 | [remembered-damage](remembered-damage.md) | How does known damage outlast a restart, and how is a segment replaced? |
 | [archive](archive.md) | How is the log archived in parallel, without a hole or an overwrite, and how does the archive repair itself? |
+| [archive-of-many-logs](archive-of-many-logs.md) | How do logs share a store, how does it name them, and what bounds the requests of idle ones? |
 | [archive-facts](archive-facts.md) | Where are released log, suspected objects and the archive's ID recorded, so that no crash or full store loses them? |
 | [verify](verify.md) | How are replicas compared while the log moves, without delaying writes? |
 | **Witnesses** | |

@@ -22,14 +22,15 @@ import (
 const storeTimeout = 30 * time.Second
 
 func newArchiveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "archive", Short: "Inspect the archive, or release its hold"}
-	command.AddCommand(newArchiveShowCommand(), newArchiveReleaseCommand())
+	command := &cobra.Command{Use: "archive", Short: "Inspect the archive, release its hold, or purge a deleted log"}
+	command.AddCommand(newArchiveListCommand(), newArchiveShowCommand(), newArchiveReleaseCommand(), newArchivePurgeCommand())
 	return command
 }
 
 // archiveFlags select an archive that a command reads without a cluster.
 type archiveFlags struct {
 	url, cluster, settingsPath string
+	logID                      uint64
 }
 
 func (f *archiveFlags) addTo(flags *pflag.FlagSet) {
@@ -37,9 +38,13 @@ func (f *archiveFlags) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&f.settingsPath, "archive-settings", "", "`file` with the S3 endpoint and keys (default: the AWS_ environment variables)")
 }
 
+func (f *archiveFlags) addLogIDTo(flags *pflag.FlagSet) {
+	flags.Uint64Var(&f.logID, "archive-log-id", 0, "`ID` of the log, as 'archive list' prints it; needed for a deleted log or a reused name")
+}
+
 func (f *archiveFlags) validate() error {
-	if f.url == "" && (f.cluster != "" || f.settingsPath != "") {
-		return newUsageError("--archive-cluster and --archive-settings need an archive's URL")
+	if f.url == "" && (f.cluster != "" || f.settingsPath != "" || f.logID != 0) {
+		return newUsageError("--archive-cluster, --archive-log-id and --archive-settings need an archive's URL")
 	}
 	if _, err := os.Stat(f.settingsPath); f.settingsPath != "" && err != nil {
 		return err
@@ -47,31 +52,35 @@ func (f *archiveFlags) validate() error {
 	return nil
 }
 
-// checkArchivedLog refuses a log that cannot be read without a cluster.
-func checkArchivedLog(command *cobra.Command) error {
-	if name := getLogName(command); !isDefaultLog(name) {
-		return newUsageError("only the log default can be read from an archive without a cluster, and --log or %s is %q", logVariable, name)
+func (f *archiveFlags) getStoreOptions() archive.StoreOptions {
+	return archive.StoreOptions{SettingsPath: f.settingsPath, Timeout: storeTimeout}
+}
+
+func (f *archiveFlags) openStore() (archive.Store, error) {
+	if err := f.validate(); err != nil {
+		return nil, err
 	}
-	return nil
+	return archive.OpenStore(f.url, f.getStoreOptions())
 }
 
 func (f *archiveFlags) openSnapshot(command *cobra.Command) (*archive.Snapshot, error) {
 	if err := f.validate(); err != nil {
 		return nil, err
 	}
-	if err := checkArchivedLog(command); err != nil {
-		return nil, err
-	}
-	return archive.OpenSnapshot(command.Context(), f.url, archive.StoreOptions{SettingsPath: f.settingsPath, Timeout: storeTimeout}, ids.ClusterID(f.cluster))
+	selector := archive.Selector{Cluster: ids.ClusterID(f.cluster), Name: getLogName(command), ID: ids.LogID(f.logID)}
+	return archive.OpenSnapshot(command.Context(), f.url, f.getStoreOptions(), selector)
 }
 
 // archiveReport says which log an archive has.
 type archiveReport struct {
 	Cluster     ids.ClusterID    `json:"cluster"`
+	Log         string           `json:"log"`
+	LogID       ids.LogID        `json:"log_id"`
+	IsDeleted   bool             `json:"deleted,omitempty"`
 	LogKind     topology.LogKind `json:"log_kind"`
 	FirstOffset ids.Offset       `json:"first_offset"`
 	EndOffset   ids.Offset       `json:"end_offset"`
-	EndTime     time.Time        `json:"end_time"`
+	EndTime     time.Time        `json:"end_time,omitzero"`
 	// Ranges holds the parts of those offsets that can be read, and Cold those in cold storage.
 	Ranges []topology.OffsetRange `json:"ranges"`
 	Cold   []topology.OffsetRange `json:"cold,omitempty"`
@@ -102,8 +111,9 @@ func describeSnapshot(ctx context.Context, snapshot *archive.Snapshot) (*archive
 		return ranges
 	}
 	report := &archiveReport{
+		Log: snapshot.Entry.Name, LogID: snapshot.Entry.Log, IsDeleted: snapshot.Entry.IsDeleted,
 		Cluster: snapshot.GetCluster(), LogKind: snapshot.Branch.Kind, Ranges: listVisible(readable), Cold: listVisible(cold), Missing: listVisible(missing), Omissions: snapshot.ListOmissions(),
-		FirstOffset: snapshot.Last.End.Offset, EndOffset: snapshot.Last.End.Offset, EndTime: time.Unix(0, snapshot.Last.UnixNano).UTC(),
+		FirstOffset: snapshot.Last.End.Offset, EndOffset: snapshot.Last.End.Offset, EndTime: snapshot.GetEndTime(),
 	}
 	if last := len(report.Ranges) - 1; last >= 0 && report.Ranges[last].End == report.EndOffset {
 		report.FirstOffset = report.Ranges[last].First
@@ -115,6 +125,13 @@ func describeSnapshot(ctx context.Context, snapshot *archive.Snapshot) (*archive
 }
 
 func (r *archiveReport) writeText(output io.Writer) {
+	if r.LogID != ids.DefaultLog {
+		fmt.Fprintf(output, "This is %s.\n", archive.CatalogEntry{Log: r.LogID, Name: r.Log, IsDeleted: r.IsDeleted}.FormatLog())
+	}
+	if r.EndTime.IsZero() {
+		fmt.Fprintf(output, "Cluster %s has archived no record of the log %s.\n", sanitizeText(string(r.Cluster)), r.Log)
+		return
+	}
 	fmt.Fprintf(output, "The archive of cluster %s starts at offset %d and ends at offset %d, as of %s.\nIt lacks any record that was saved after that.\n",
 		sanitizeText(string(r.Cluster)), r.FirstOffset, r.EndOffset, r.EndTime.Format(time.RFC3339))
 	if earlier := slices.DeleteFunc(slices.Clone(r.Ranges), func(part topology.OffsetRange) bool { return part.First >= r.FirstOffset }); len(earlier) > 0 {
@@ -138,7 +155,7 @@ func newArchiveShowCommand() *cobra.Command {
 	var source archiveFlags
 	command := &cobra.Command{
 		Use:   "show URL",
-		Short: "Say where an archive starts and ends, without a cluster",
+		Short: "Say where the archive of a log starts and ends, without a cluster",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source.url = arguments[0]
@@ -154,6 +171,7 @@ func newArchiveShowCommand() *cobra.Command {
 		},
 	}
 	source.addTo(command.Flags())
+	source.addLogIDTo(command.Flags())
 	addJSONFlag(command)
 	return command
 }

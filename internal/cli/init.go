@@ -26,13 +26,14 @@ type initReport struct {
 	Context  string             `json:"context"`
 	Bundles  []provision.Bundle `json:"bundles"`
 	Warnings []string           `json:"warnings"`
-	// Archive is the archive that the cluster continues, if any.
-	Archive *archiveReport `json:"archive,omitempty"`
+	// Archive is the archive that the log default continues, if any, and Logs has those of the other logs.
+	Archive *archiveReport   `json:"archive,omitempty"`
+	Logs    []*archiveReport `json:"logs,omitempty"`
 }
 
 func newInitCommand() *cobra.Command {
 	var directory, rootsPath string
-	var source archiveFlags
+	var source restoreFlags
 	command := &cobra.Command{
 		Use:   "init TOPOLOGY.toml",
 		Short: "Create a cluster: its authority, and a bundle for each process",
@@ -43,63 +44,63 @@ be copied to its host. Nothing is ever overwritten.
 Keep the output directory private and backed up: its authority can issue any
 certificate, and 'standby add' and 'cert' need it.
 
-With --from-archive, the new cluster continues the log of one that lost every node.
+With --from-archive, the new cluster continues every log of one that lost every node.
 Records that were saved after the archive's end are lost, and their offsets are used again.`,
 		Example: "  epochlog init topology.toml --output cluster",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, origin, err := createCluster(command, arguments[0], directory, rootsPath, &source)
+			report := initReport{Warnings: []string{}}
+			cluster, err := createCluster(command, arguments[0], directory, rootsPath, &source, &report)
 			if err != nil {
 				return err
 			}
-			report := initReport{Cluster: cluster.Genesis.ClusterID, Context: cluster.Bundles[len(cluster.Bundles)-1].Path, Bundles: cluster.Bundles, Warnings: []string{}, Archive: origin}
+			report.Cluster, report.Bundles = cluster.Genesis.ClusterID, cluster.Bundles
+			report.Context = cluster.Bundles[len(cluster.Bundles)-1].Path
 			findings := slices.Concat(admin.CheckWitnessPlacement(cluster.Genesis), admin.CheckCopyCount(cluster.Genesis))
 			if vfs.IsMemoryBacked(directory) {
 				findings = append(findings, admin.Finding{Message: directory + " is in memory, so a reboot erases the certificate " +
 					"authority and every data directory that stays in it; move it to a disk"})
 			}
-			if origin != nil {
-				for _, omission := range origin.Omissions {
-					findings = append(findings, admin.Finding{Message: fmt.Sprintf("cluster %s may have been a drill: %s", origin.Cluster, omission)})
-				}
-			}
+			report.Warnings = append(report.Warnings, cluster.Warnings...)
 			for _, finding := range findings {
 				report.Warnings = append(report.Warnings, finding.Message)
-				printProgress(command, "warning: %s", finding.Message)
+			}
+			for _, warning := range report.Warnings {
+				printProgress(command, "warning: %s", warning)
 			}
 			return printReport(command, report, report.writeText)
 		},
 	}
 	command.Flags().StringVarP(&directory, "output", "o", filepath.Dir(config.DefaultContextPath), "`directory` to write")
 	command.Flags().StringVar(&rootsPath, "external-authority", "", "trust the root certificates in this PEM `file`, and write signing requests for that authority")
-	command.Flags().StringVar(&source.url, "from-archive", "", "continue the log in the archive at this `URL`")
 	source.addTo(command.Flags())
 	addJSONFlag(command)
 	return command
 }
 
-func createCluster(command *cobra.Command, topologyPath, directory, rootsPath string, source *archiveFlags) (cluster *provision.Cluster, origin *archiveReport, err error) {
+func createCluster(command *cobra.Command, topologyPath, directory, rootsPath string,
+	source *restoreFlags, report *initReport,
+) (*provision.Cluster, error) {
 	description, err := config.LoadTopology(topologyPath)
 	if err = cmp.Or(err, source.validate()); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var rootsPEM []byte
 	if rootsPath != "" {
 		if rootsPEM, err = os.ReadFile(rootsPath); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	if source.url == "" {
+	var cluster *provision.Cluster
+	if len(source.urls) == 0 {
 		cluster, err = provision.InitWithAuthority(description, directory, rootsPEM)
-	} else if snapshot, openError := source.openSnapshot(command); openError != nil {
-		err = openError
-	} else if origin, err = describeSnapshot(command.Context(), snapshot); err == nil {
-		cluster, err = provision.InitFromArchive(command.Context(), description, directory, rootsPEM, source.url, snapshot)
+	} else {
+		cluster, err = source.restoreCluster(command.Context(), description, directory, rootsPEM, report)
 	}
 	if err != nil {
-		return nil, nil, classifyProvisionError(fmt.Errorf("cannot create a cluster from %s: %w", topologyPath, err))
+		return nil, classifyProvisionError(fmt.Errorf("cannot create a cluster from %s: %w", topologyPath, err))
 	}
-	return cluster, origin, nil
+	return cluster, nil
 }
 
 func classifyProvisionError(err error) error {
@@ -114,6 +115,8 @@ func (r *initReport) writeText(output io.Writer) {
 	if r.Archive != nil {
 		r.Archive.writeText(output)
 		fmt.Fprintf(output, "The next record gets offset %d.\n", r.Archive.EndOffset)
+	}
+	if writeRestoredLogs(output, r.Logs); r.Archive != nil || len(r.Logs) > 0 {
 		fmt.Fprint(output, "Conditional appends that name an offset instead of a cursor are refused until 'epochlog trust-offsets'.\n\n")
 	}
 	writeBundleTable(output, r.Bundles)

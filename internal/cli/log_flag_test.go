@@ -12,7 +12,7 @@ import (
 func TestEachCommandConcernsALogOrTheCluster(t *testing.T) {
 	clusterCommands := []string{
 		"log", "rebalance", "standby add", "standby remove", "failover pause", "failover resume", "witness", "cert", "access", "context",
-		"init", "install", "node", "version", "demo", "dev", "faults", "postgres demo",
+		"archive list", "archive purge", "init", "install", "node", "version", "demo", "dev", "faults", "postgres demo",
 	}
 	var check func(*cobra.Command)
 	check = func(command *cobra.Command) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/restore"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -31,6 +32,7 @@ func (f *walSourceFlags) addTo(flags *pflag.FlagSet) {
 	f.flags.BoolVar(&f.options.AllowStale, "allow-stale", false, "end where the copy of --node or --archive ends, without a primary to confirm it; commits that it lacks are lost")
 	f.flags.StringVar(&f.archive.url, "archive", "", "read the archive at this `URL`, without a cluster")
 	f.archive.addTo(f.flags)
+	f.archive.addLogIDTo(f.flags)
 	f.flags.Var((*units.Duration)(&f.options.Timeout), "timeout", "abort when the cluster or the archive does not answer for this long")
 	flags.AddFlagSet(f.flags)
 }
@@ -39,7 +41,7 @@ func (f *walSourceFlags) addTo(flags *pflag.FlagSet) {
 func (f *walSourceFlags) runWithLog(command *cobra.Command, run func(*client.Client) error) error {
 	options := f.options
 	options.ArchiveURL, options.ArchiveSettingsPath, options.Cluster = f.archive.url, f.archive.settingsPath, client.ClusterID(f.archive.cluster)
-	options.LogName = getLogName(command)
+	options.LogName, options.ArchiveLogID = getLogName(command), ids.LogID(f.archive.logID)
 	options.Report = func(format string, arguments ...any) {
 		printHint(command, command.ErrOrStderr(), fmt.Sprintf(format, arguments...))
 	}
@@ -49,9 +51,6 @@ func (f *walSourceFlags) runWithLog(command *cobra.Command, run func(*client.Cli
 	case options.ArchiveURL != "" && options.Node+options.Site != "":
 		return newUsageError("--archive excludes --node and --site")
 	case options.ArchiveURL != "":
-		if err := checkArchivedLog(command); err != nil {
-			return err
-		}
 		return run(nil)
 	case options.AllowStale && options.Node == "" || options.Node != "" && options.Site != "":
 		return newUsageError("--allow-stale needs --node or --archive, and --node excludes --site")

@@ -24,9 +24,14 @@ const (
 	suspectPollInterval = 20 * time.Millisecond
 )
 
-// newArchiveAccess reads the settings each time that a store is opened, so new keys need no restart.
-func (h *Host) newArchiveAccess(lifetime context.Context, log *wal.Log) archive.Access {
-	source := &archiveSource{Log: log, host: h}
+// hostArchive is what the logs of a host share of their archives.
+type hostArchive struct {
+	stores *archive.StorePool
+	// deletionQueued wakes runArchiveDeletions.
+	deletionQueued chan struct{}
+}
+
+func (h *Host) newHostArchive() hostArchive {
 	options := archive.StoreOptions{
 		SettingsPath: h.process.ArchiveSettingsPath,
 		LimitFile: func(ctx context.Context, device uint64, output io.Writer) io.Writer {
@@ -40,9 +45,13 @@ func (h *Host) newArchiveAccess(lifetime context.Context, log *wal.Log) archive.
 			return h.bandwidth.Network.NewReader(ctx, traffic.ClassArchive, input)
 		},
 	}
+	return hostArchive{archive.NewStorePool(options), make(chan struct{}, 1)}
+}
+
+func (h *Host) newArchiveAccess(lifetime context.Context, log *wal.Log) archive.Access {
 	return archive.Access{
-		Lifetime: lifetime, Source: source, ReadClock: time.Now, GenerateID: rand.Text, Budget: h.readLimits.ArchiveBudget,
-		OpenStore: func(url string) (archive.Store, error) { return archive.OpenStore(url, options) },
+		Lifetime: lifetime, Source: &archiveSource{Log: log, host: h}, ReadClock: time.Now, GenerateID: rand.Text,
+		Budget: h.readLimits.ArchiveBudget, OpenStore: h.archive.stores.Open, GetSlots: h.archive.stores.GetSlots,
 	}
 }
 

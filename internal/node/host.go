@@ -40,6 +40,7 @@ type Host struct {
 	metrics     *metrics
 
 	storage   hostcore.Storage
+	archive   hostArchive
 	startedAt time.Time
 	replicas  replicaTable
 	// urgentReplays and backgroundReplays bound the replays in progress, of primaries and of their successors.
@@ -178,7 +179,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 	h.logger.Info("node started", "address", h.process.Address,
 		"first_offset", state.First.Offset, "end_offset", state.End.Offset, "log_count", len(h.ListReplicas()))
 	h.startTicker()
-	for _, run := range []func(){h.runAnnouncements, h.runMaintenance, h.runScrub, h.runPollers} {
+	for _, run := range []func(){h.runAnnouncements, h.runMaintenance, h.runScrub, h.runPollers, h.runArchiveDeletions} {
 		h.workers.start(run)
 	}
 	h.stop(h.listener.Serve(h.lifetime, socket))

@@ -16,7 +16,7 @@ var errReplicaStopped = errors.New("the replica has stopped")
 
 // startCore takes the logs that the store has recovered. Their replicas are open when it returns.
 func (h *Host) startCore(now time.Time, boot ids.BootID, logs []hostcore.StoredLog) {
-	h.startedAt = now
+	h.startedAt, h.archive = now, h.newHostArchive()
 	h.hostCore = hostcore.NewCore(hostcore.Options{
 		Replica: replication.Options{
 			Self:               wire.Endpoint{Name: h.process.Name, Address: h.process.Address},
@@ -84,6 +84,7 @@ func (h *Host) runJob(job *hostcore.Job) {
 		stopped.Shell.(*Replica).workers.stop()
 	}
 	if h.lifetime.Err() == nil {
+		h.queueArchiveDeletions(job.ArchiveDeletions)
 		job.Execute(&h.storage)
 		h.post(func(now time.Time) { h.hostCore.HandleJob(now, job) })
 	}

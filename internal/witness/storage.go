@@ -38,7 +38,7 @@ var errNoImage = errors.New("the file has no intact snapshot")
 
 // Bootstrap writes the data directory of one of a new cluster's witnesses.
 // Nothing else creates a cluster: a witness with an empty directory only joins.
-func Bootstrap(fileSystem vfs.FS, directory string, genesis *topology.View, name string) error {
+func Bootstrap(fileSystem vfs.FS, directory string, genesis *topology.View, name string, restoredLogs ...*topology.View) error {
 	if genesis.FindWitnessByName(name) == nil {
 		return fmt.Errorf("the first configuration has no witness named %q", name)
 	}
@@ -50,6 +50,10 @@ func Bootstrap(fileSystem vfs.FS, directory string, genesis *topology.View, name
 		return errors.Join(fmt.Errorf("%s already exists", store.path), err, store.close())
 	}
 	first := newState(genesis, topology.NewHistoryEntry(nil, genesis, topology.Change{Kind: topology.KindGenesis, Actor: "init"}))
+	for _, log := range restoredLogs {
+		change := topology.Change{Kind: topology.KindCreateLog, Log: log.Log, Name: log.Name, Actor: "init", Reason: "restored"}
+		first.putLog(&log.Configuration, topology.NewHistoryEntry(nil, log, change))
+	}
 	first.index, first.term = 1, 1
 	err = store.replaceImage(&image{Term: new(first.term), Commit: new(first.index), Snapshot: first.encodeSnapshot()})
 	return errors.Join(err, store.close())

@@ -27,6 +27,30 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
+func TestPostgresRestoresANamedLogFromTheArchive(t *testing.T) {
+	t.Parallel()
+	installed, description := newInstallation(t), clustertest.NewStableTopology()
+	url := "file://" + installed.getPath("archive")
+	description.Policy.Archive.URL, description.Policy.Archive.Interval = url, 200*time.Millisecond
+	f := &fixture{installation: installed, cluster: clustertest.Start(t, description)}
+	f.installRestoreCommand(f.cluster.GetContextPath())
+	f.cluster.CreateLogs("orders")
+	f.startNamedDatabase("orders").execute("INSERT INTO commits VALUES (1)")
+	orders := f.cluster.ForLog("orders")
+	saved := orders.GetStatus()
+	orders.AwaitFullStatus("the commit is archived", func(status *admin.Status) bool {
+		return status.Archive.EndOffset != nil && *status.Archive.EndOffset >= *saved.SavedOffset
+	})
+	f.cluster.Must(f.cluster.Kill("main", "east"))
+	f.grantAccess(f.getPath("archive"))
+
+	f.expectRestoreFailure(3, "no segment yet of log default", "orders-backup", "restored", "--archive", url, "--allow-stale")
+	for name, flag := range map[string]string{"by-name": "--log=orders", "by-id": fmt.Sprint("--archive-log-id=", saved.Configuration.Log)} {
+		restored, _ := f.restoreBackup("orders-backup", name, "--archive", url, "--allow-stale", flag)
+		restored.expectValue("SELECT max(id) FROM commits", "1")
+	}
+}
+
 func TestPostgresRestoresFromTheArchive(t *testing.T) {
 	t.Parallel()
 	installed, description := newInstallation(t), clustertest.NewStableTopology()

@@ -152,7 +152,8 @@ func TestPostgresRestoreAndTrimRefuseAnotherLog(t *testing.T) {
 
 	f.expectRestoreFailure(3, "another database, with system ID", "orders-backup", "restored", "--log", "billing")
 	f.expectRestoreFailure(3, "absent", "orders-backup", "restored", "--log", "absent")
-	f.expectRestoreFailure(2, "only the log default", "orders-backup", "restored", "--log", "orders", "--archive", "file://"+f.directory)
+	f.expectRestoreFailure(3, "found no archive of a log named orders", "orders-backup", "restored",
+		"--log", "orders", "--allow-stale", "--archive", "file://"+t.TempDir())
 	f.expectStatus(3, "another database, with system ID", "", "postgres", "trim", "--log", "billing", f.getPath("later-backup"))
 	causes := map[string]string{"orders-backup": "released or never received", "later-backup": "the log does not match the database"}
 	for backup, cause := range causes {

@@ -336,7 +336,7 @@ func (s *logSimulation) findUnfinishedArchiveWork() string {
 	if t.getSavedOffset() == 0 || len(s.objects.segments) == 0 && s.findHighestStartOffset() >= t.getSavedOffset() {
 		s.submitProbeCall() // An override or the operator has given up every record, and only a record ends a segment.
 	}
-	snapshot, err := archive.ReadLogSnapshot(ctx, &s.store.MemoryStore, clusterID, s.id)
+	snapshot, err := archive.ReadSnapshot(ctx, &s.store.MemoryStore, archive.Selector{Cluster: clusterID, ID: s.id})
 	if err != nil {
 		return err.Error()
 	}

@@ -196,7 +196,7 @@ func (c *Coordinator) observeUploader(now time.Time, report *wire.ArchiveReport)
 			c.acceptExtent(now, extent)
 		}
 	}
-	if report.Progress != c.progress {
+	if report.Progress != c.progress || report.IsIdle {
 		c.progress, c.progressedAt = report.Progress, now
 	}
 	if failure := cmp.Or(report.Upload, report.Access); failure.Fault != "" {

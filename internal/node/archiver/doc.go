@@ -7,7 +7,8 @@ package archiver
 import "time"
 
 const (
-	// checkInterval is the period at which every node reads the archive's identity, and the uploader lists the store.
+	// checkInterval is the period at which every node reads the archive's identity, and the uploader lists the store,
+	// unless the host has more logs than its Schedule allows for.
 	checkInterval = 5 * time.Second
 	// writeCheckInterval is the period at which every node tests its permission to write.
 	writeCheckInterval = time.Minute

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -40,6 +41,8 @@ type Local struct {
 	Absent, Unavailable ids.RangeSet
 	// Fingerprint is the last result of Worker.GetFingerprint that was not empty, perhaps from before a restart.
 	Fingerprint string
+	// Schedule is that of the host. If it is nil, periodic work waits for no other log.
+	Schedule *Schedule
 }
 
 // Worker proves that its node reaches the archive, and uploads while it is elected. It serves one generation of the archive.
@@ -61,6 +64,12 @@ type Worker struct {
 	isChecking, isUploading                       bool
 	stagingCount                                  int
 	checkAt, writeCheckAt, uploadAt, readFailedAt time.Time
+	checkTurn, auditTurn                          turn
+	// isQueued is true while the job of isUploading waits for those of other logs.
+	isQueued atomic.Bool
+	// lossCount is the uploader's, and progressSampledAt is when report.Progress was.
+	lossCount         uint64
+	progressSampledAt time.Time
 }
 
 // NewWorker returns a Worker for a node that has no configuration yet.
@@ -107,6 +116,7 @@ func (w *Worker) stopUploader() {
 // HandleRead takes the result of a read of the archive.
 func (w *Worker) HandleRead(now time.Time, err error) {
 	w.report.Read, w.readFailedAt = describeFailure(err), now
+	w.checkTurn.isUrgent = w.checkTurn.isUrgent || err != nil
 }
 
 // RestoreSuspects takes the failed reads, which may be nil, that the node had stored before its restart.
@@ -186,7 +196,7 @@ func (w *Worker) getArchive(configuration *topology.Configuration) *archive.Arch
 // GetLog returns the primary's branch of getArchive, or nil.
 func (w *Worker) GetLog(configuration *topology.Configuration) *archive.Log {
 	if handle := w.getArchive(configuration); handle != nil && len(w.terms) > 0 {
-		return handle.GetLog(configuration.Log, w.terms)
+		return handle.GetLog(w.terms)
 	}
 	return nil
 }
@@ -211,7 +221,7 @@ func (w *Worker) GetView(configuration *topology.Configuration, nodeName string,
 	}
 	view := View{Extent: w.order.Extent, TrimOffset: configuration.ForcedTrimOffset, Release: configuration.Archive.GetRelease()}
 	if handle := w.getArchive(configuration); handle != nil && isMember && len(terms) > 0 {
-		view.Log = handle.GetLog(configuration.Log, terms)
+		view.Log = handle.GetLog(terms)
 	} else {
 		view.Refusal = wire.NewError(wire.CodeUnavailable, "%s has not reached the archive: %s", nodeName, cmp.Or(w.report.Access.Message, "it is trying"))
 	}
@@ -229,33 +239,52 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	}
 	w.updateSuspects(now)
 	isStale := w.handle != nil && configuration.Archive.ID != "" && w.handle.ID != configuration.Archive.ID
-	if !w.isChecking && (isStale || !now.Before(w.checkAt)) {
-		jobs = append(jobs, w.startCheck(local, isStale))
+	queues := local.Schedule.getQueues(configuration.Policy.Archive.URL)
+	isUrgent := w.checkAt.IsZero() || configuration.Archive.ID == "" && w.handle != nil
+	if !w.isChecking && (isStale || !now.Before(w.checkAt) && (isUrgent || queues.checks.take(now, &w.checkTurn))) {
+		w.checkTurn.takenAt = now
+		jobs = append(jobs, w.startCheck(local, isStale, &queues.checks))
 	}
 	handle := w.getArchive(configuration)
 	canUpload := w.order.Assignment != 0 && handle != nil && len(w.terms) > 0 && configuration.LogKind != topology.LogKindUnknown
 	if canUpload && w.uploader == nil && !w.isUploading {
-		w.uploader, w.uploadAt = archive.NewUploader(w.order.Extent), time.Time{}
+		w.uploader, w.uploadAt, w.lossCount = archive.NewUploader(w.order.Extent), time.Time{}, 0
 		w.report.Assignment, w.report.Epoch, w.report.Upload = w.order.Assignment, 0, wire.ArchiveFailure{}
 	}
 	uploader := w.uploader
 	if uploader == nil {
+		w.report.IsIdle = false
 		return jobs
 	}
+	if w.isUploading && now.Sub(w.progressSampledAt) >= checkInterval {
+		w.report.Progress, w.progressSampledAt = uploader.GetProgress(), now
+	}
+	if lossCount := uploader.GetLossCount(); lossCount != w.lossCount { // Objects are seldom lost in one log alone.
+		w.lossCount, queues.audits.changedAt = lossCount, now
+	}
+	defer func() { w.report.IsIdle = canUpload && (!w.isUploading || w.isQueued.Load()) }()
 	if w.report.Extent, w.report.IsStaging = uploader.GetExtent(), uploader.CountStaged() > 1; !canUpload || now.Before(w.uploadAt) {
 		return jobs
 	}
 	w.segmentBytes = configuration.Policy.SegmentBytes
-	if task := w.makeTask(now, local); !w.isUploading && uploader.HasWork(local.Log, task) {
+	task := w.makeTask(now, local)
+	if !w.isUploading {
+		task.DefersPeriodicWork = !uploader.NeedsTurn(task) || !queues.audits.take(now, &w.auditTurn)
+	}
+	if !w.isUploading && uploader.HasWork(local.Log, task) {
 		w.isUploading = true
 		jobs = append(jobs, Job{
 			func(access *archive.Access) error {
 				task.ReadClock = access.ReadClock
-				return uploader.Advance(access.Lifetime, handle, access.Source, task)
+				w.isQueued.Store(true)
+				return access.RunPass(configuration.Policy.Archive.URL, func() error {
+					w.isQueued.Store(false)
+					return uploader.Advance(access.Lifetime, handle, access.Source, task)
+				})
 			},
 			func(now time.Time, err error) { w.finishUpload(now, uploader, configuration.Epoch, err) },
 		})
-	} else if w.isUploading && w.stagingCount < maxStagingCount && uploader.CanStage(local.Log, task) {
+	} else if w.isUploading && !w.isQueued.Load() && w.stagingCount < maxStagingCount && uploader.CanStage(local.Log, task) {
 		w.stagingCount++
 		jobs = append(jobs, Job{
 			func(access *archive.Access) error {
@@ -271,8 +300,10 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 	configuration := local.Configuration
 	task := &archive.Task{
-		Log: configuration.Log, Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
-		Saved: local.Saved, Absent: local.Absent, Unowed: configuration.Baseline.Absent, StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
+		Description: archive.Describe(configuration), Epoch: configuration.Epoch,
+		Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
+		Saved:  local.Saved, Absent: local.Absent, Unowed: configuration.Baseline.Absent,
+		StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
 		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(), NodeTrimOffset: configuration.TrimOffset,
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
@@ -289,31 +320,34 @@ func (w *Worker) finishUpload(now time.Time, uploader *archive.Uploader, epoch i
 	}
 	if w.report.Epoch, w.report.Extent, w.report.Upload = epoch, uploader.GetExtent(), describeFailure(err); err != nil {
 		w.logger.Warn("cannot extend the archive", "error", err)
-		w.uploadAt, w.writeCheckAt = now.Add(retryDelay), time.Time{}
+		w.uploadAt, w.writeCheckAt, w.checkTurn.isUrgent = now.Add(retryDelay), time.Time{}, true
 	}
 }
 
-func (w *Worker) startCheck(local *Local, isStale bool) Job {
+func (w *Worker) startCheck(local *Local, isStale bool, checks *queue) Job {
 	w.isChecking = true
 	configuration, fingerprint := local.Configuration, local.Fingerprint
 	checksWrite := w.report.Write.Fault != "" || !w.checkAt.Before(w.writeCheckAt)
 	var handle *archive.Archive
 	var writeError error
 	return Job{
-		func(access *archive.Access) (err error) {
-			if handle, err = access.Open(configuration, fingerprint); err == nil && checksWrite {
-				writeError = handle.CheckWritePermission(access.Lifetime, checkInterval)
-			}
-			return err
+		func(access *archive.Access) error {
+			return access.RunCheck(configuration.Policy.Archive.URL, func() (err error) {
+				if handle, err = access.Open(configuration, fingerprint); err == nil && checksWrite {
+					writeError = handle.CheckWritePermission(access.Lifetime, checkInterval)
+				}
+				return err
+			})
 		},
 		func(now time.Time, err error) {
 			failure := describeFailure(err)
 			if err != nil && failure.Fault != w.report.Access.Fault {
 				w.logger.Warn("cannot use the archive", "url", configuration.Policy.Archive.URL, "error", err)
 			}
-			if w.isChecking, w.report.Access, w.checkAt = false, failure, now.Add(retryDelay); w.uploader != nil {
-				w.report.Progress = w.uploader.GetProgress()
+			if failure.Fault != w.report.Access.Fault {
+				checks.changedAt = now
 			}
+			w.isChecking, w.report.Access, w.checkAt = false, failure, now.Add(retryDelay)
 			if err == nil && checksWrite {
 				w.report.Write, w.writeCheckAt = describeFailure(writeError), now.Add(writeCheckInterval)
 			}

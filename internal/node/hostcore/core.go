@@ -33,6 +33,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/archiver"
 	"github.com/epochlog/epochlog/internal/node/authority"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -43,7 +44,7 @@ import (
 
 // Options configures a Core.
 type Options struct {
-	// Replica holds the options that all replicas share. The Core sets those of each log, CountContacts and HostStartedAt.
+	// Replica holds the options that all replicas share. The Core sets those of each log, CountContacts, HostStartedAt and ArchiveSchedule.
 	Replica replication.Options
 	// Seeds are the witnesses of the configuration file.
 	Seeds []wire.Endpoint
@@ -120,7 +121,7 @@ func NewCore(options Options, logs []StoredLog, now time.Time) *Core {
 	c := &Core{options: options, logger: options.Replica.Logger, startedAt: now, slots: map[ids.LogID]*slot{}}
 	c.incarnations, c.cluster = map[ids.LogID]ids.Incarnation{}, logs[0].Identity.ClusterRecord
 	c.pastRemovals = logs[0].pastRemovals
-	c.options.Replica.HostStartedAt = now
+	c.options.Replica.HostStartedAt, c.options.Replica.ArchiveSchedule = now, new(archiver.Schedule)
 	c.options.Replica.CountContacts = func(now time.Time) int { return c.witnesses.CountContacts(now) }
 	c.finishOpening(now, c.addSlot(ids.DefaultLog), logs[0])
 	c.defaultReplica = c.ready.Opened[0]

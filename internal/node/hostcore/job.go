@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -48,6 +49,8 @@ func (s *Storage) LoadLogs(boot ids.BootID) ([]StoredLog, error) {
 type Job struct {
 	// Stopped holds the replicas whose logs it closes. The caller must first end its own use of those, such as transfers.
 	Stopped []*Replica
+	// ArchiveDeletions holds the deleted logs that have an archive. The caller must store them before Execute, and record them there.
+	ArchiveDeletions []archive.Deletion
 
 	boot ids.BootID
 	// closings holds the slots of Stopped that it does not delete.

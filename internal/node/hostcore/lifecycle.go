@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -117,6 +118,9 @@ func (c *Core) startJob() {
 		case s.removal != nil:
 			job.deletions = append(job.deletions, deletion{log: s.log})
 			c.pastRemovals.add(s.removal.Removal, job.removals)
+			if s.removal.IsDeleted && s.record != nil && s.record.Archive.ID != "" {
+				job.ArchiveDeletions = append(job.ArchiveDeletions, archive.NewDeletion(s.record, s.removal.Epoch))
+			}
 		case s.replica == nil:
 			job.openings = append(job.openings, opening{StoredLog{ID: s.log}, c.incarnations[s.log]})
 		default:

@@ -107,7 +107,7 @@ func (n *testNode) moveToArchive() {
 	task := archive.Task{ReadClock: time.Now, Branch: archive.Branch{Terms: state.Terms, Kind: topology.LogKindRecords}, Saved: state.End.Position}
 	require.NoError(n.t, archive.NewUploader(nil).Advance(n.t.Context(), handle, n.log, &task))
 	n.log.Release(state.LastCheckpoint.Position)
-	n.archived.Log = handle.GetLog(ids.DefaultLog, state.Terms)
+	n.archived.Log = handle.GetLog(state.Terms)
 }
 
 func makeRecord(length int) []byte {

@@ -45,6 +45,8 @@ type Options struct {
 	Identity Identity
 	// CountContacts returns the number of voting witnesses that have lately said that they could commit a proposal.
 	CountContacts func(now time.Time) int
+	// ArchiveSchedule is shared by the replicas of a host. It may be nil.
+	ArchiveSchedule *archiver.Schedule
 	// HostStartedAt, if set, gives the time slots of all logs the same phase.
 	HostStartedAt time.Time
 	Log           Log
@@ -104,6 +106,7 @@ type Node struct {
 	saved             ids.Point
 	keeper            *history.Keeper
 	archive           *archiver.Worker
+	archiveSchedule   *archiver.Schedule
 	sentArchiveReport sentState[wire.ArchiveReport]
 	// caughtUp is true once saved has reached what was saved at start-up.
 	caughtUp bool
@@ -142,6 +145,7 @@ func NewNode(options Options, now time.Time) *Node {
 		saved:              options.Log.GetSaved(),
 		startedAt:          cmp.Or(options.HostStartedAt, now),
 		tickedAt:           now,
+		archiveSchedule:    options.ArchiveSchedule,
 	}
 	node.follower.node, node.archive = node, archiver.NewWorker(options.Logger)
 	node.backfill = backfillState{stripeBytes: options.StripeBytes}

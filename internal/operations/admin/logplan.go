@@ -49,8 +49,8 @@ func (p planner) describeDeletion() {
 		p.addNote("the log has no archive, so no copy remains")
 		return
 	}
-	p.addNote("the archive keeps the log's objects under %s/%s/log-%d; "+
-		"nothing extends or expires them any more, so delete them there when they are due",
+	p.addNote("the archive keeps the log's objects under %s/%s/log-%d; nothing extends or expires them any more; "+
+		"to delete them when they are due, run 'epochlog archive purge %[1]s --archive-log-id %[3]d'",
 		strings.TrimSuffix(archive.URL, "/"), p.previous.ClusterID, p.previous.Log)
 	if view := p.status.Archive; view != nil && view.EndOffset != nil {
 		p.addRisk("the archive ends at offset %d, and gets no later record", *view.EndOffset)

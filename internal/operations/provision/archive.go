@@ -1,59 +1,201 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
-// InitFromArchive is InitWithAuthority for a cluster that continues the log of snapshot, which is at url.
-// Every node starts with the last segment, and copies its window from the archive. The new cluster
+// InitFromArchive is InitWithAuthority for a cluster that continues logs, a result of SelectLogs.
+// Every replica starts with the last segment, and copies its window from the archive. The new cluster
 // archives under its own ID, inherited log included, so it does no harm to an old one that is alive after all.
-func InitFromArchive(ctx context.Context, description *config.Topology, directory string, rootsPEM []byte, url string, snapshot *archive.Snapshot) (*Cluster, error) {
+func InitFromArchive(ctx context.Context, description *config.Topology, directory string, rootsPEM []byte,
+	logs []ArchivedLog,
+) (*Cluster, error) {
 	described := *description
-	policy := &described.Policy
-	if err := policy.Archive.SetValue("archive_url", url); err != nil {
-		return nil, err
-	}
-	if own := description.Policy.Archive.URL; own != "" && own != policy.Archive.URL {
-		return nil, topology.Refuse("the topology has archive_url %s, but the cluster must continue the archive at %s", own, url)
-	}
-	if snapshot.Branch.Kind == topology.LogKindPostgres {
-		policy.History = topology.HistoryWindow{UntilTrim: true}
+	if first := logs[0]; first.Entry.Log == ids.DefaultLog {
+		if err := adaptPolicy(&described.Policy, first); err != nil {
+			return nil, err
+		}
+		if own := description.Policy.Archive.URL; own != "" && own != described.Policy.Archive.URL {
+			return nil, topology.Refuse("the topology has archive_url %s, but the cluster must continue the archive at %s", own, first.URL)
+		}
 	}
 	genesis, err := buildGenesis(&described)
 	if err != nil {
 		return nil, err
 	}
-	continuation, err := snapshot.Continue(ctx, time.Now())
+	genesis.ReusedOffset = new(ids.Offset(0))
+	return createCluster(&described, genesis, func(cluster *Cluster, dataDirectories map[string]string) (err error) {
+		r := &restorer{Cluster: cluster, policy: description.Policy, stores: map[string]*nodeStore{}}
+		defer func() {
+			for _, store := range r.stores {
+				err = errors.Join(err, store.Close())
+			}
+		}()
+		for _, node := range description.Nodes {
+			store, err := wal.OpenStore(wal.Options{Directory: dataDirectories[node.Name]})
+			if err != nil {
+				return err
+			}
+			r.stores[node.Name] = &nodeStore{Store: store}
+		}
+		return r.restoreLogs(ctx, logs)
+	}, directory, rootsPEM)
+}
+
+// adaptPolicy makes the policy of a topology fit for log.
+func adaptPolicy(policy *topology.Policy, log ArchivedLog) error {
+	if log.Branch.Kind == topology.LogKindPostgres {
+		policy.History = topology.HistoryWindow{UntilTrim: true}
+	}
+	return policy.Archive.SetValue("archive_url", log.URL)
+}
+
+// MaxConcurrentLogs bounds the logs that a restore reads at once, and so the segments in memory.
+const MaxConcurrentLogs = 8
+
+type restorer struct {
+	*Cluster
+	// policy is that of the topology.
+	policy topology.Policy
+	stores map[string]*nodeStore
+}
+
+// nodeStore is the data directory of a new node, which takes one log at a time.
+type nodeStore struct {
+	*wal.Store
+	mutex sync.Mutex
+}
+
+func (r *restorer) restoreLogs(ctx context.Context, logs []ArchivedLog) (err error) {
+	hosts := placement.Hosts{}
+	for name := range r.stores {
+		hosts[name] = placement.Host{}
+	}
+	planner := placement.NewPlanner(&r.Genesis.Cluster, hosts, placement.NewLoad(&r.Genesis.Configuration))
+	var firstRecords []*topology.View
+	for _, log := range logs {
+		first := r.Genesis
+		if log.Entry.Log != ids.DefaultLog {
+			if first, err = r.createLog(ctx, planner, log); err != nil {
+				return &LogError{log.Entry, err}
+			}
+			r.Logs = append(r.Logs, first)
+		}
+		firstRecords = append(firstRecords, first)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(MaxConcurrentLogs)
+	for index, log := range logs {
+		group.Go(func() error {
+			if err := r.continueLog(ctx, firstRecords[index], log.Snapshot); err != nil {
+				return &LogError{log.Entry, err}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// LogError reports the log that cannot be restored.
+type LogError struct {
+	Entry archive.CatalogEntry
+	Cause error
+}
+
+func (e *LogError) Error() string { return fmt.Sprintf("%s: %v", e.Entry.FormatLog(), e.Cause) }
+
+func (e *LogError) Unwrap() error { return e.Cause }
+
+func (r *restorer) addWarning(format string, values ...any) {
+	r.Warnings = append(r.Warnings, fmt.Sprintf(format, values...))
+}
+
+// createLog gives the log its ID, name, policy and placement, as far as the archive has them and the new nodes permit.
+func (r *restorer) createLog(ctx context.Context, planner *placement.Planner, log ArchivedLog) (*topology.View, error) {
+	description, err := log.ReadDescription(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if description == nil {
+		description = &archive.Description{Policy: r.policy, CreatedAt: time.Now()}
+		description.Policy.Archive.Age = 0
+		err = adaptPolicy(&description.Policy, log)
+		r.addWarning("the archive has lost the settings of log %s, so it gets the topology's policy, with archive_age forever",
+			log.GetName())
+	} else {
+		err = description.Policy.Archive.SetValue("archive_url", log.URL)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Place and CreateLog take a log's policy from this record.
+	template := &topology.Configuration{Policy: description.Policy}
+	change := topology.Change{Kind: topology.KindCreateLog, Log: log.Entry.Log, Name: log.GetName(), Time: description.CreatedAt}
+	if _, err := topology.CheckCreation(&r.Genesis.Cluster, template, change); err != nil {
+		template.Policy.SyncStandbys = r.policy.SyncStandbys
+		r.addWarning("log %s gets sync_standbys = %d instead of %d: %v",
+			change.Name, r.policy.SyncStandbys, description.Policy.SyncStandbys, err)
+	}
+	change.Placement = description.Placement
+	if _, err := topology.CheckCreation(&r.Genesis.Cluster, template, change); err != nil {
+		change.Placement = topology.Placement{IsAll: description.Placement.IsAll}
+		if len(description.Placement.Replicas) > 0 {
+			r.addWarning("log %s gets the replicas auto instead of %s: %v", change.Name, description.Placement, err)
+		}
+	}
+	if change, err = planner.Place(template, change); err != nil {
+		return nil, err
+	}
+	return topology.CreateLog(&r.Genesis.Cluster, template, change)
+}
+
+// continueLog makes first, the record of a new log, continue snapshot, and writes the last segment to its replicas.
+func (r *restorer) continueLog(ctx context.Context, first *topology.View, snapshot *archive.Snapshot) error {
+	continuation, err := snapshot.Continue(ctx, time.Now())
+	if err != nil {
+		return err
+	}
+	first.Epoch, first.LogKind = ids.Epoch(continuation.Term), cmp.Or(snapshot.Branch.Kind, first.LogKind)
+	// The archive does not say whether an override had replaced its last record, so an offset cannot stand for that record either.
+	first.ReusedOffset = new(max(snapshot.Last.End.Offset, 1) - 1)
+	if !snapshot.HasSegment() {
+		return nil
 	}
 	trimOffset := min(snapshot.Branch.TrimOffset, snapshot.Last.End.Offset)
 	firstOffset, err := snapshot.FindFirstClaimed(ctx, trimOffset)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	genesis.Epoch, genesis.LogKind, genesis.TrimOffset, genesis.ForcedTrimOffset = ids.Epoch(continuation.Term), snapshot.Branch.Kind, trimOffset, trimOffset
-	genesis.Archive.Ancestors, genesis.Archive.StartOffset = continuation.Ancestors, min(firstOffset, snapshot.Last.Start.Offset)
-	genesis.Archive.FormerAncestors = continuation.FormerAncestors
-	if genesis.Archive.Released, err = findUnclaimedLog(ctx, snapshot, genesis.Archive.StartOffset); err != nil {
-		return nil, err
+	first.TrimOffset, first.ForcedTrimOffset = trimOffset, trimOffset
+	first.Archive.Ancestors, first.Archive.StartOffset = continuation.Ancestors, min(firstOffset, snapshot.Last.Start.Offset)
+	first.Archive.FormerAncestors = continuation.FormerAncestors
+	if first.Archive.Released, err = findUnclaimedLog(ctx, snapshot, first.Archive.StartOffset); err != nil {
+		return err
 	}
-	// The archive does not say whether an override had replaced its last record, so an offset cannot stand for that record either.
-	genesis.ReusedOffset = new(max(snapshot.Last.End.Offset, 1) - 1)
-	if err := inheritWindowStarts(ctx, genesis, snapshot); err != nil {
-		return nil, err
+	if err := inheritWindowStarts(ctx, first, snapshot); err != nil {
+		return err
 	}
-	genesis.Baseline = topology.Baseline{} // The first primary finds out which log it has inherited.
-	return createCluster(&described, genesis, continuation.Batches, directory, rootsPEM)
+	first.Baseline = topology.Baseline{} // The first primary finds out which log it has inherited.
+	var writers errgroup.Group
+	for _, member := range first.Members {
+		writers.Go(func() error { return r.stores[member.Name].writeLog(first.Log, continuation.Batches) })
+	}
+	return writers.Wait()
 }
 
 // findUnclaimedLog returns the log before the object that has startOffset. If that object is lost, it returns none.
@@ -95,17 +237,21 @@ func inheritWindowStarts(ctx context.Context, genesis *topology.View, snapshot *
 	return nil
 }
 
-// writeLog stores batches as the saved log of a new data directory.
-func writeLog(dataDirectory string, batches []byte) error {
-	log, err := wal.Open(wal.Options{Directory: dataDirectory})
-	if err != nil {
-		return err
+// writeLog stores batches as the saved log of a new replica.
+func (s *nodeStore) writeLog(id ids.LogID, batches []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.CloseLogs([]ids.LogID{id}) // Otherwise each log would keep its files open and its cache.
+	logs, logErrors := s.OpenLogs([]ids.LogID{id})
+	log, err := logs[0], logErrors[0]
+	if err == nil {
+		err = log.Append(batches)
 	}
-	if err = log.Append(batches); err == nil {
+	if err == nil {
 		err = log.Flush()
 	}
 	if err == nil {
 		err = log.RecordSaved(log.GetState().End)
 	}
-	return errors.Join(err, log.Close())
+	return err
 }

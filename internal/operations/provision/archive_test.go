@@ -52,7 +52,7 @@ func archiveHourlyLog(t *testing.T, store archive.Store, configuration *topology
 	for uploader := archive.NewUploader(nil); uploader.HasWork(log, task); {
 		require.NoError(t, uploader.Advance(t.Context(), created, log, task))
 	}
-	snapshot, err := archive.ReadSnapshot(t.Context(), store, "")
+	snapshot, err := archive.ReadSnapshot(t.Context(), store, archive.Selector{})
 	require.NoError(t, err)
 	return snapshot
 }
@@ -64,7 +64,8 @@ func TestRestoredClusterInheritsTheCursorsFromBeforeAChangeOfArchive(t *testing.
 	lost := &topology.Configuration{Cluster: "lost", Archive: topology.Archive{
 		ID: "id", FormerAncestors: []topology.Ancestor{{Cluster: "first", End: ids.Point{Position: 500, Offset: 4}}, {Cluster: "second", End: ids.Point{Position: 1 << 20, Offset: 20}}},
 	}}
-	restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil, "s3://bucket", archiveHourlyLog(t, store, lost))
+	restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil,
+		[]ArchivedLog{{archiveHourlyLog(t, store, lost), "s3://bucket"}})
 	require.NoError(t, err)
 	for cluster, end := range map[ids.ClusterID]ids.Offset{"first": 4, "second": 10} {
 		require.Equal(t, fmt.Sprintf("whether offsets %d and %d end log of %s", end, end+1, cluster),
@@ -78,7 +79,8 @@ func TestRestoredClusterCountsTheLastArchivedOffsetAsReused(t *testing.T) {
 	_, err := archive.Create(t.Context(), store, archive.Identity{ID: "id", Cluster: "lost"})
 	require.NoError(t, err)
 	snapshot := archiveHourlyLog(t, store, &topology.Configuration{Cluster: "lost", Archive: topology.Archive{ID: "id"}, ReusedOffset: new(ids.Offset(4))})
-	restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil, "s3://bucket", snapshot)
+	restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil,
+		[]ArchivedLog{{snapshot, "s3://bucket"}})
 	require.NoError(t, err)
 	require.Equal(t, "MayHaveReused of the last offset", restored.Genesis.MayHaveReused(snapshot.Last.End.Offset-1), true)
 }
@@ -87,7 +89,8 @@ func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
 	snapshot := archiveHourlyLog(t, new(archive.MemoryStore), &topology.Configuration{Cluster: "lost"})
 	description := loadSample(t)
 	description.Policy.History = topology.HistoryWindow{Age: 150 * time.Minute}
-	restored, err := InitFromArchive(t.Context(), description, filepath.Join(t.TempDir(), "cluster"), nil, "s3://bucket", snapshot)
+	restored, err := InitFromArchive(t.Context(), description, filepath.Join(t.TempDir(), "cluster"), nil,
+		[]ArchivedLog{{snapshot, "s3://bucket"}})
 	require.NoError(t, err)
 
 	genesis := restored.Genesis

@@ -43,6 +43,9 @@ const (
 // Cluster is what Init wrote.
 type Cluster struct {
 	Genesis *topology.View
+	// Logs has the first records of the restored logs other than ids.DefaultLog, and Warnings says what differs from the lost ones.
+	Logs     []*topology.View
+	Warnings []string
 	// Bundles has the data nodes, the witnesses, and then the first admin.
 	Bundles []Bundle
 }
@@ -63,8 +66,13 @@ func InitWithAuthority(description *config.Topology, directory string, rootsPEM 
 	return createCluster(description, genesis, nil, directory, rootsPEM)
 }
 
-// createCluster gives every data node firstBatches, which may be empty, as its log.
-func createCluster(description *config.Topology, genesis *topology.View, firstBatches []byte, directory string, rootsPEM []byte) (*Cluster, error) {
+// logWriter fills the data directories of the nodes, which it gets by name, and completes the records of cluster.
+type logWriter func(cluster *Cluster, dataDirectories map[string]string) error
+
+// createCluster calls writeLogs, unless that is nil.
+func createCluster(description *config.Topology, genesis *topology.View, writeLogs logWriter,
+	directory string, rootsPEM []byte,
+) (*Cluster, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
@@ -77,15 +85,14 @@ func createCluster(description *config.Topology, genesis *topology.View, firstBa
 	if err := errors.Join(vfs.OS.MkdirAll(directory), os.Mkdir(paths[0], 0o700)); err != nil {
 		return nil, err
 	}
-	genesis.InitializeEpochSkips(time.Now())
-	bundles, err := writeCluster(description, genesis, firstBatches, directory, rootsPEM)
-	if err != nil {
+	cluster := &Cluster{Genesis: genesis}
+	if cluster.Bundles, err = writeCluster(description, cluster, writeLogs, directory, rootsPEM); err != nil {
 		for _, path := range paths {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 		return nil, err
 	}
-	return &Cluster{Genesis: genesis, Bundles: bundles}, nil
+	return cluster, nil
 }
 
 func buildGenesis(description *config.Topology) (*topology.View, error) {
@@ -134,7 +141,10 @@ func listNewPaths(description *config.Topology, directory string) ([]string, err
 }
 
 // writeCluster writes the context last, so that its presence shows that the rest is complete.
-func writeCluster(description *config.Topology, genesis *topology.View, firstBatches []byte, directory string, rootsPEM []byte) ([]Bundle, error) {
+func writeCluster(description *config.Topology, cluster *Cluster, writeLogs logWriter,
+	directory string, rootsPEM []byte,
+) ([]Bundle, error) {
+	genesis := cluster.Genesis
 	context := &config.Context{
 		Cluster: genesis.ClusterID, AuthorityDirectory: filepath.Join(directory, authorityDirectoryName),
 		TLS:   getTLSFiles(filepath.Join(directory, AdminName)),
@@ -148,21 +158,30 @@ func writeCluster(description *config.Topology, genesis *topology.View, firstBat
 		return nil, err
 	}
 	var bundles []Bundle
+	dataDirectories := map[string]string{}
 	for _, node := range slices.Concat(description.Nodes, description.Witnesses) {
 		role := pki.RoleNode
 		if genesis.FindWitnessByName(node.Name) != nil {
 			role = pki.RoleWitness
 		}
 		bundle, err := issuer.AddProcess(role, node, context.Witnesses)
-		if err == nil && role == pki.RoleWitness {
-			err = witness.Bootstrap(vfs.OS, filepath.Join(bundle.Directory, DataDirectoryName), genesis, node.Name)
-		} else if err == nil && len(firstBatches) > 0 {
-			err = writeLog(filepath.Join(bundle.Directory, DataDirectoryName), firstBatches)
-		}
 		if err != nil {
 			return nil, err
 		}
-		bundles = append(bundles, bundle)
+		bundles, dataDirectories[node.Name] = append(bundles, bundle), filepath.Join(bundle.Directory, DataDirectoryName)
+	}
+	if writeLogs != nil {
+		if err := writeLogs(cluster, dataDirectories); err != nil {
+			return nil, err
+		}
+	}
+	for _, first := range append([]*topology.View{genesis}, cluster.Logs...) {
+		first.InitializeEpochSkips(time.Now())
+	}
+	for _, node := range description.Witnesses {
+		if err := witness.Bootstrap(vfs.OS, dataDirectories[node.Name], genesis, node.Name, cluster.Logs...); err != nil {
+			return nil, err
+		}
 	}
 	admin, err := issuer.writeCredentials(filepath.Join(directory, AdminName), pki.Request{Role: pki.RoleAdmin, Name: AdminName})
 	if err != nil {

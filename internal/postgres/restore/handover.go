@@ -36,8 +36,8 @@ func findReadAheadAddress(options Options, path string) *net.UnixAddr {
 	if unix.Stat(filepath.Dir(path), &directory) != nil {
 		return nil
 	}
-	key := fmt.Appendf(nil, "%d %q %d %d %q %q %#v", handoverVersion, identity, directory.Dev, directory.Ino,
-		options.ArchiveURL+string(options.Cluster), options.LogName, options.Source)
+	key := fmt.Appendf(nil, "%d %q %d %d %q %q %d %#v", handoverVersion, identity, directory.Dev, directory.Ino,
+		options.ArchiveURL+string(options.Cluster), options.LogName, options.ArchiveLogID, options.Source)
 	return &net.UnixAddr{Net: handoverNetwork, Name: fmt.Sprintf("@epochlog-read-ahead-%x", sha256.Sum256(key))}
 }
 

@@ -36,7 +36,9 @@ type offlineLog struct {
 // openOffline opens the archived WAL. If that does not reach back to start, which is where a recovery
 // begins or nil, or if its end cannot be read, it opens the newest earlier part that can serve the recovery.
 func (o *Options) openOffline(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error) {
-	snapshot, err := objectarchive.OpenSnapshot(ctx, o.ArchiveURL, objectarchive.StoreOptions{SettingsPath: o.ArchiveSettingsPath, Timeout: o.Timeout}, o.Cluster)
+	storeOptions := objectarchive.StoreOptions{SettingsPath: o.ArchiveSettingsPath, Timeout: o.Timeout}
+	selector := objectarchive.Selector{Cluster: o.Cluster, Name: o.LogName, ID: o.ArchiveLogID}
+	snapshot, err := objectarchive.OpenSnapshot(ctx, o.ArchiveURL, storeOptions, selector)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/datadir"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
 var errOwnSegment = fmt.Errorf("already in pg_wal, and its rest is %w", logview.ErrNotFound)
@@ -36,6 +37,8 @@ type Options struct {
 	Cluster client.ClusterID
 	// LogName is the name of the log that is read, or empty for `default`.
 	LogName string
+	// ArchiveLogID, unless it is 0, selects the log in the archive.
+	ArchiveLogID ids.LogID
 	// StartReadAhead, if set, starts a process that calls ServeReadAhead with
 	// listener and the arguments of Restore. It must not wait for that process.
 	StartReadAhead func(listener *os.File) error

@@ -186,6 +186,8 @@ type ArchiveReport struct {
 	IsStaging bool `json:"staging,omitempty"`
 	// Progress changes every few seconds while the store answers the uploader.
 	Progress uint64 `json:"progress,omitempty"`
+	// IsIdle is true while the uploader waits for no answer of the store, so that Progress need not change.
+	IsIdle bool `json:"idle,omitempty"`
 	// Read is the failure of a recent read, unless a later one succeeded.
 	Read ArchiveFailure `json:"read,omitzero"`
 	// Suspects holds the node's failed reads, until an order has them in Held and its extent in Checked.

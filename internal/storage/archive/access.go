@@ -15,6 +15,8 @@ type Access struct {
 	// Lifetime ends the requests in progress.
 	Lifetime  context.Context //nolint:containedctx // A disk request has no context of its own.
 	OpenStore func(url string) (Store, error)
+	// GetSlots, which may be nil, is StorePool.GetSlots.
+	GetSlots func(url string) *Slots
 	// Source is the replica's log, read at the archive's share of the disk.
 	Source Source
 	// ReadClock is for Task.ReadClock, and GenerateID for a new Identity.
@@ -22,6 +24,22 @@ type Access struct {
 	GenerateID func() string
 	// Budget bounds the memory of the host's reads of the archive. It may be nil.
 	Budget *semaphore.Weighted
+}
+
+// RunCheck runs work once few other logs of the host are checking the store at url.
+func (a *Access) RunCheck(url string, work func() error) error {
+	if a.GetSlots == nil {
+		return work()
+	}
+	return runInSlot(a.Lifetime, a.GetSlots(url).checks, work)
+}
+
+// RunPass runs work once few other logs of the host are in an Uploader.Advance for the store at url.
+func (a *Access) RunPass(url string, work func() error) error {
+	if a.GetSlots == nil {
+		return work()
+	}
+	return runInSlot(a.Lifetime, a.GetSlots(url).passes, work)
 }
 
 // Open returns the archive of configuration. fingerprint is that of Reopen. Until the configuration has an ID, the result
@@ -41,9 +59,9 @@ func (a *Access) Open(configuration *topology.Configuration, fingerprint string)
 	}
 	if count := len(agreed.Ancestors); count > 0 {
 		parent := agreed.Ancestors[count-1].Cluster
-		if entries, err := store.List(a.Lifetime, string(parent), "", 1); err != nil {
+		if isFound, err := hasObjects(a.Lifetime, store, getLogDirectory(parent, configuration.Log)); err != nil {
 			return nil, err
-		} else if len(entries) == 0 {
+		} else if !isFound {
 			return nil, fmt.Errorf("%w: it has no object of cluster %s, from which this one was restored", ErrWrongStore, parent)
 		}
 	}

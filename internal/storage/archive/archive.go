@@ -10,6 +10,7 @@
 //   - The history of a term is stored before any segment that ends in it.
 //   - No segment needs another object to be read, and the uploader writes every other object
 //     again if it is lost. A key that is not ours is ignored.
+//   - Every key names its cluster and its log, so two logs write and delete no object in common.
 package archive
 
 import (
@@ -37,7 +38,7 @@ const (
 	maxDocumentBytes = 16 << 20
 )
 
-// Archive is one cluster's part of a store. It is safe for concurrent use.
+// Archive is the part of a store that belongs to one log of one cluster. It is safe for concurrent use.
 type Archive struct {
 	Identity
 	// Suspects, which may be nil, gets the range of each failed read unless it is full. Set it, and Stalls, before the first read.

@@ -93,7 +93,7 @@ func (f *fixture) upload(uploader *Uploader) {
 	require.Equal(f.t, "the archive's end", uploader.GetExtent().End, f.log.GetState().LastCheckpoint)
 }
 
-func (f *fixture) getArchivedLog() *Log { return f.archive.GetLog(0, f.log.GetState().Terms) }
+func (f *fixture) getArchivedLog() *Log { return f.archive.GetLog(f.log.GetState().Terms) }
 
 // read compares what the archive returns with the local log, and returns the error that ends the read.
 func (f *fixture) read(log *Log, from, end ids.Offset) (ids.Offset, error) {
@@ -261,7 +261,7 @@ func TestReadersFollowTheNewestBranch(t *testing.T) {
 	forked.upload(uploader)
 	require.Equal(t, "end of the abandoned log", uploader.GetExtent().Fork.End.Offset, 160)
 	requireEnd := func(expected ids.Offset) {
-		snapshot, err := ReadSnapshot(t.Context(), store, "")
+		snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
 		require.NoError(t, err)
 		require.Equal(t, "end", snapshot.Last.End.Offset, expected)
 		forked.requireRead(snapshot.Log, 0, expected)
@@ -327,7 +327,7 @@ func TestContinuationIgnoresAnAncestorThatGoesOn(t *testing.T) {
 	parent.appendSegments(3, 2, 10)
 	parentUploader := new(Uploader)
 	parent.upload(parentUploader)
-	snapshot, err := ReadSnapshot(t.Context(), store, "")
+	snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
 	require.NoError(t, err)
 	continuation, err := snapshot.Continue(t.Context(), time.Unix(6, 0))
 	require.NoError(t, err)
@@ -343,14 +343,14 @@ func TestContinuationIgnoresAnAncestorThatGoesOn(t *testing.T) {
 	parent.requireRead(parent.getArchivedLog(), 0, 10)
 	parent.requireRead(child.getArchivedLog(), 0, 6)
 	child.requireRead(child.getArchivedLog(), 4, 10)
-	_, err = ReadSnapshot(t.Context(), store, "")
+	_, err = ReadSnapshot(t.Context(), store, Selector{})
 	require.ErrorContains(t, err, "choose one")
 }
 
 func TestVersion1FixtureIsRead(t *testing.T) {
 	directory, err := filepath.Abs("testdata/v1")
 	require.NoError(t, err)
-	snapshot, err := OpenSnapshot(t.Context(), "file://"+directory, StoreOptions{}, "")
+	snapshot, err := OpenSnapshot(t.Context(), "file://"+directory, StoreOptions{}, Selector{})
 	require.NoError(t, err)
 	check, err := snapshot.Verify(t.Context(), openLog(t), 0, func() bool { return false })
 	require.NoError(t, err)

@@ -25,6 +25,8 @@ const (
 // auditState is the progress of listing the store again and again, at a cost that does not grow with it.
 type auditState struct {
 	auditedAt time.Time
+	// hasNewSegment is true if one was committed since then.
+	hasNewSegment bool
 	// localCursor cycles over the log that the node could store again, and cursor over all log.
 	localCursor, cursor ids.Point
 	// While isUrgent, cursor does not wait for the interval. isComplete is true once it has reached the end.
@@ -46,12 +48,14 @@ type suspectCheck struct {
 }
 
 func (u *Uploader) isAuditDue(task *Task) bool {
-	return u.audit.isUrgent || len(u.audit.unchecked) > 0 || !slices.Equal(u.audit.ordered, task.Suspects) || task.Now.Sub(u.audit.auditedAt).Abs() >= task.AuditInterval
+	return !u.isSurveyed || u.branch != task.Branch.getName() || !u.description.isEqual(&task.Description) ||
+		u.audit.isUrgent || len(u.audit.unchecked) > 0 || !slices.Equal(u.audit.ordered, task.Suspects) ||
+		!u.isDeferred(task) && task.Now.Sub(u.audit.auditedAt).Abs() >= task.AuditInterval
 }
 
 // auditStore writes lost documents again, and finds lost and damaged segments.
 func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *Task) (err error) {
-	if u.isSurveyed && u.branch == task.Branch.getName() && !u.isAuditDue(task) {
+	if !u.isAuditDue(task) {
 		return nil
 	}
 	if err := l.archive.CheckIdentity(ctx); err != nil {
@@ -67,7 +71,8 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 		return u.replaceStart(ctx, l, next)
 	}
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{
-		u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments, u.checkSuspects, followAncestor, u.shrinkGaps, storeTrim,
+		u.storeDescription, u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments,
+		u.checkSuspects, followAncestor, u.shrinkGaps, storeTrim,
 	} {
 		stepError := step(ctx, l, source, task)
 		if _, isWriteError := errors.AsType[documentWriteError](stepError); isWriteError || errors.Is(stepError, ErrFull) { // Expiry and the holds of lost log need the remaining steps.
@@ -76,9 +81,10 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 			return stepError
 		}
 	}
-	u.audit.auditedAt, u.blocked, u.unfinished = task.Now, nil, nil
+	u.audit.auditedAt, u.audit.hasNewSegment, u.blocked, u.unfinished = task.Now, false, nil, nil
 	// The nodes must hold lost log at once, since its upload may take long or fail.
 	if reported := cmp.Or(u.GetExtent(), u.known); reported != nil && len(reported.Ranges.Subtract(u.getReadable()).Intersect(u.getClaimed())) > 0 {
+		u.lossCount.Add(1)
 		u.publishExtent(source, task)
 	}
 	return err

@@ -65,7 +65,7 @@ func (s start) getKey(l *Log) string {
 }
 
 func (l *Log) findNewestStart(ctx context.Context, cluster ids.ClusterID) (newest start, isFound bool, err error) {
-	for fields, err := range listDocuments(ctx, l.archive.store, getLogDirectory(cluster, l.id)+"/starts", startNameFormat) {
+	for fields, err := range listDocuments(ctx, l.archive.store, getLogDirectory(cluster, l.archive.Log)+"/starts", startNameFormat) {
 		expired := ids.Point{Offset: ids.Offset(^fields[1]), Position: ids.Position(^fields[2])}
 		return start{ids.Term(^fields[0]), expired}, err == nil, err
 	}
@@ -144,7 +144,7 @@ func (l *Log) findFirstPoint(ctx context.Context) (ids.Point, error) {
 // listGaps returns the gaps of the branch, and the names of all cancellations. Without its record, a gap counts as lost log.
 func (l *Log) listGaps(ctx context.Context) (gaps []Gap, cancellations []string, err error) {
 	for _, owner := range l.listOwners() {
-		directory := getLogDirectory(owner.Cluster, l.id) + "/gaps"
+		directory := getLogDirectory(owner.Cluster, l.archive.Log) + "/gaps"
 		for entry, err := range listEntries(ctx, l.archive.store, directory, "") {
 			var gap Gap
 			if name := strings.TrimPrefix(entry.Key, directory+"/"); err == nil && gapNamePattern.MatchString(name) {

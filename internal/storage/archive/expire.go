@@ -12,6 +12,9 @@ import (
 const maxPassDeletions = 4 * maxPassSegments
 
 func (u *Uploader) isExpiryDue(task *Task) bool {
+	if !u.expiredAt.IsZero() && u.isDeferred(task) {
+		return false
+	}
 	return task.MaxAge > 0 && u.last != nil && task.Now.Sub(u.expiredAt).Abs() >= min(task.MaxAge/8, task.AuditInterval)
 }
 
@@ -21,7 +24,7 @@ func (u *Uploader) expireSegments(ctx context.Context, l *Log, _ Source, task *T
 		return nil
 	}
 	hasMore, err := u.advanceExpiry(ctx, l, task)
-	if u.expiryError = err; err != nil || !hasMore {
+	if u.expiryError, u.expiredAt = err, (time.Time{}); err != nil || !hasMore {
 		u.expiredAt = task.Now
 	}
 	return nil

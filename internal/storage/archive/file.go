@@ -278,6 +278,20 @@ func (s *fileStore) List(ctx context.Context, directory, after string, limit int
 	return entries, cmp.Or(rootError, err)
 }
 
+func (s *fileStore) ListDirectories(_ context.Context, directory string) (names []string, err error) {
+	entries, err := os.ReadDir(s.getPath(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	for _, entry := range entries {
+		if entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	_, rootError := s.checkRoot()
+	return names, cmp.Or(rootError, err)
+}
+
 func (s *fileStore) Delete(_ context.Context, key string) error {
 	if err := os.Remove(s.getPath(key)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

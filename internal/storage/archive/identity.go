@@ -16,6 +16,7 @@ import (
 // An ID is first stored as a proposal, which binds nobody. It becomes the store's identity only after the
 // configuration has it, so a node that has missed that epoch cannot give the store another one.
 
+// These hold the documents of ids.DefaultLog. Those of any other log are in its catalog directory.
 const identityDirectory, proposalDirectory = "clusters", "proposals"
 
 // Identity says whose archive a store holds. Only a node that can read it uses the store.
@@ -23,9 +24,9 @@ type Identity struct {
 	// ID is random, so that two directories at one path are told apart.
 	ID      topology.ArchiveID `json:"id"`
 	Cluster ids.ClusterID      `json:"cluster"`
-	// Log is the one whose configuration has ID. Each log agrees on its archive by itself, so each has its own identity.
+	// Log is the one whose record has ID. Each log agrees on its archive by itself, so each has its own identity.
 	Log ids.LogID `json:"log,omitempty"`
-	// Epoch is that of the writer's configuration, or 0 if a build before version 4 wrote it.
+	// Epoch is that of the writer's record of Log, or 0 if a build before version 4 wrote it.
 	Epoch ids.Epoch `json:"epoch,omitempty"`
 	// Ancestors holds the clusters whose log this one continues, oldest first.
 	Ancestors []topology.Ancestor `json:"ancestors,omitempty"`
@@ -37,26 +38,28 @@ type proposal struct {
 	ID topology.ArchiveID `json:"id"`
 }
 
-// formatName returns the last element of the keys of the identity and its proposal.
-func (i *Identity) formatName() string {
-	if i.Log == ids.DefaultLog {
-		return string(i.Cluster) + ".json"
+func getIdentityKey(cluster ids.ClusterID, log ids.LogID) string {
+	if log != ids.DefaultLog {
+		return getCatalogDirectory(cluster, log) + "/identity.json"
 	}
-	return fmt.Sprintf("%s.log-%d.json", i.Cluster, i.Log)
+	return path.Join(identityDirectory, string(cluster)+".json")
 }
 
-func (i *Identity) getIdentityKey() string { return path.Join(identityDirectory, i.formatName()) }
+func getProposalKey(cluster ids.ClusterID, log ids.LogID) string {
+	if log != ids.DefaultLog {
+		return getCatalogDirectory(cluster, log) + "/proposal.json"
+	}
+	return path.Join(proposalDirectory, string(cluster)+".json")
+}
 
-func (i *Identity) getProposalKey() string { return path.Join(proposalDirectory, i.formatName()) }
-
-// Open reads the identity of the archive of one log of a cluster. It returns ErrNotFound if there is none.
+// Open reads the identity of a log's archive. It returns ErrNotFound if there is none.
 func Open(ctx context.Context, store Store, cluster ids.ClusterID, log ids.LogID) (*Archive, error) {
-	a, key := &Archive{store: store}, (&Identity{Cluster: cluster, Log: log}).getIdentityKey()
+	a, key := &Archive{store: store}, getIdentityKey(cluster, log)
 	if err := readDocument(ctx, store, key, &a.Identity); err != nil {
 		return nil, err
 	}
 	if a.Cluster != cluster || a.Log != log {
-		return nil, fmt.Errorf("%w: %s names cluster %s and log %d", ErrDamaged, key, a.Cluster, a.Log)
+		return nil, fmt.Errorf("%w: %s names log %d of cluster %s", ErrDamaged, key, a.Log, a.Cluster)
 	}
 	return a, nil
 }
@@ -94,17 +97,17 @@ func propose(ctx context.Context, store Store, identity Identity) (*Archive, err
 }
 
 func (a *Archive) writeProposal(ctx context.Context) error {
-	return writeVersionedDocument(ctx, a.store, a.getProposalKey(), proposalFormatVersion, proposal{a.ID})
+	return writeVersionedDocument(ctx, a.store, getProposalKey(a.Cluster, a.Log), proposalFormatVersion, proposal{a.ID})
 }
 
 func (a *Archive) readProposal(ctx context.Context) (topology.ArchiveID, error) {
 	var stored proposal
-	err := readDocument(ctx, a.store, a.getProposalKey(), &stored)
+	err := readDocument(ctx, a.store, getProposalKey(a.Cluster, a.Log), &stored)
 	return stored.ID, err
 }
 
 func (a *Archive) writeIdentity(ctx context.Context) error {
-	return writeDocument(ctx, a.store, a.getIdentityKey(), a.Identity)
+	return writeDocument(ctx, a.store, getIdentityKey(a.Cluster, a.Log), a.Identity)
 }
 
 // Create proposes identity and confirms the result at once. It is for a caller without a cluster.
@@ -158,7 +161,7 @@ func (a *Archive) CheckIdentity(ctx context.Context) error {
 	if cause == nil && current.ID != a.ID {
 		// A node that still knows an earlier archive at this URL has written its identity after a deletion.
 		isOutdated := isKnownStore && current.Epoch != 0 && current.Epoch < a.Epoch
-		if isOutdated && a.store.Delete(ctx, a.getIdentityKey()) == nil {
+		if isOutdated && a.store.Delete(ctx, getIdentityKey(a.Cluster, a.Log)) == nil {
 			return a.writeIdentity(ctx)
 		}
 		return fmt.Errorf("%w: its identity is %s, expected %s", ErrWrongStore, current.ID, a.ID)
@@ -179,8 +182,8 @@ func (a *Archive) CheckIdentity(ctx context.Context) error {
 }
 
 func (a *Archive) hasOwnObjects(ctx context.Context) (bool, error) {
-	if entries, err := a.store.List(ctx, getLogDirectory(a.Cluster, a.Log), "", 1); err != nil || len(entries) > 0 {
-		return err == nil, err
+	if isFound, err := hasObjects(ctx, a.store, getLogDirectory(a.Cluster, a.Log)); err != nil || isFound {
+		return isFound, err
 	}
 	id, err := a.readProposal(ctx)
 	if isUnreadable(err) {

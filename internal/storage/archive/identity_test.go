@@ -30,12 +30,12 @@ func TestStaleNodeCreatesNoSecondIdentity(t *testing.T) {
 			maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool { return strings.Contains(key, deletedKeyPart) })
 			_, err := openAsNode(t, store, 1, "", "")
 			require.NoError(t, err)
-			_, err = Open(t.Context(), store, "cluster", ids.DefaultLog)
+			_, err = Open(t.Context(), store, "cluster", 0)
 			require.ErrorIs(t, err, ErrNotFound)
 
 			_, err = openAsNode(t, store, 2, f.archive.ID, f.archive.GetFingerprint())
 			require.NoError(t, err)
-			stored, err := Open(t.Context(), store, "cluster", ids.DefaultLog)
+			stored, err := Open(t.Context(), store, "cluster", 0)
 			require.NoError(t, err)
 			require.Equal(t, "stored ID", stored.ID, f.archive.ID)
 		})
@@ -54,7 +54,7 @@ func TestOnlyTheStoreWithTheAgreedProposalGetsTheIdentity(t *testing.T) {
 	require.ErrorIs(t, err, ErrWrongStore)
 	_, err = openAsNode(t, chosen, 2, proposed.ID, "")
 	require.NoError(t, err)
-	_, err = Open(t.Context(), chosen, "cluster", ids.DefaultLog)
+	_, err = Open(t.Context(), chosen, "cluster", 0)
 	require.NoError(t, err)
 }
 
@@ -74,17 +74,16 @@ func TestIdentityOfAnEarlierArchiveYieldsToTheCurrentOne(t *testing.T) {
 	require.ErrorIs(t, earlier.CheckIdentity(t.Context()), ErrWrongStore)
 }
 
-var clusterIdentity = Identity{Cluster: "cluster"}
-
 // Each log commits the ID that it proposed, and a store may have lost the documents of the others by then.
 func TestLogsOfOneClusterHaveTheirOwnIdentities(t *testing.T) {
 	t.Parallel()
 	store := new(MemoryStore)
 	first, err := Create(t.Context(), store, Identity{ID: "first", Cluster: "cluster"})
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(store.Delete(t.Context(), first.getIdentityKey()), store.Delete(t.Context(), first.getProposalKey())))
+	clear(store.objects)
 	second, err := Create(t.Context(), store, Identity{ID: "second", Cluster: "cluster", Log: 7})
 	require.NoError(t, err)
-	require.NoError(t, first.writeIdentity(t.Context()))
+	_, err = Reopen(t.Context(), store, first.Identity, "")
+	require.ErrorIs(t, err, ErrWrongStore) // The objects of another log may be in another machine's directory.
 	require.NoError(t, errors.Join(first.CheckIdentity(t.Context()), second.CheckIdentity(t.Context())))
 }

@@ -117,14 +117,14 @@ func TestLostClusterThatArchivesOldRecordsDoesNotSupersedeItsSuccessor(t *testin
 	parent.clockOffset = time.Hour
 	parent.appendCheckpoint()
 	parent.upload(uploader)
-	_, err := ReadSnapshot(t.Context(), store, "")
+	_, err := ReadSnapshot(t.Context(), store, Selector{})
 	require.ErrorContains(t, err, "choose one with --archive-cluster")
 
 	parent.appendSegments(2, 2, 10)
 	parent.upload(uploader)
 	for _, expiredCount := range []int{1, 7} { // The second also expires the first record after the end of child.
 		parent.expireObjects(store, parent.listSegments()[:expiredCount])
-		snapshot, err := ReadSnapshot(t.Context(), store, "")
+		snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
 		require.NoError(t, err)
 		require.Equal(t, "cluster after it has saved new records", snapshot.GetCluster(), "cluster")
 	}

@@ -20,30 +20,26 @@ import (
 // cluster's ancestors. It is safe for concurrent use.
 type Log struct {
 	archive *Archive
-	id      ids.LogID
 	terms   record.TermHistory
 	// release is the log that Verify takes for given up without a record in the store.
 	release topology.ArchiveRelease
 }
 
-// GetLog returns the branch of a log that has the given terms.
-func (a *Archive) GetLog(id ids.LogID, terms record.TermHistory) *Log {
-	return &Log{archive: a, id: id, terms: terms}
+// GetLog returns the branch that has the given terms.
+func (a *Archive) GetLog(terms record.TermHistory) *Log {
+	return &Log{archive: a, terms: terms}
 }
 
 // WithRelease returns a Log whose Verify knows release.
 func (l *Log) WithRelease(release topology.ArchiveRelease) *Log {
-	return &Log{archive: l.archive, id: l.id, terms: l.terms, release: release}
+	return &Log{archive: l.archive, terms: l.terms, release: release}
 }
 
-func (l *Log) getDirectory() string { return getLogDirectory(l.archive.Cluster, l.id) }
+func (l *Log) getDirectory() string { return getLogDirectory(l.archive.Cluster, l.archive.Log) }
 
 // listOwners returns the clusters that archived the log, each with the end of its part.
 func (l *Log) listOwners() []topology.Ancestor {
 	own := topology.Ancestor{Cluster: l.archive.Cluster, End: ids.Point{Position: math.MaxUint64, Offset: math.MaxUint64}}
-	if l.id != ids.DefaultLog {
-		return []topology.Ancestor{own}
-	}
 	return append(slices.Clip(l.archive.Ancestors), own)
 }
 
@@ -53,7 +49,7 @@ func (l *Log) isOnBranch(s *Segment) bool { return l.terms.FindTermBefore(s.End.
 // listObjects iterates over one cluster's segments, of every branch, that end at minEnd or later.
 func (l *Log) listObjects(ctx context.Context, cluster ids.ClusterID, minEnd ids.Offset) iter.Seq2[Segment, error] {
 	return func(yield func(Segment, error) bool) {
-		directory := getLogDirectory(cluster, l.id)
+		directory := getLogDirectory(cluster, l.archive.Log)
 		for entry, err := range listEntries(ctx, l.archive.store, directory+"/segments", formatSegmentPrefix(directory, minEnd)) {
 			var segment Segment
 			if err == nil {
@@ -183,7 +179,7 @@ func (l *Log) isInherited(segment *Segment) bool {
 func (l *Log) FindNext(ctx context.Context, offset ids.Offset) (*Segment, error) {
 	if cached := l.archive.findCachedIndex(func(s *Segment) bool {
 		return !l.mayBeExtended(s) && s.GetServedRange().First.Offset <= offset && offset < s.End.Offset && l.isOnBranch(s) && slices.ContainsFunc(l.listOwners(), func(owner topology.Ancestor) bool {
-			return s.End.Offset <= owner.End.Offset && s.Key == s.formatKey(getLogDirectory(owner.Cluster, l.id))
+			return s.End.Offset <= owner.End.Offset && s.Key == s.formatKey(getLogDirectory(owner.Cluster, l.archive.Log))
 		})
 	}); cached != nil {
 		return &cached.Segment, nil

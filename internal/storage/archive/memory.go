@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -106,6 +107,17 @@ func (s *MemoryStore) List(ctx context.Context, directory, after string, limit i
 		}
 	}
 	return entries, nil
+}
+
+// ListDirectories implements Store.
+func (s *MemoryStore) ListDirectories(ctx context.Context, directory string) (names []string, err error) {
+	entries, err := s.List(ctx, directory, "", math.MaxInt)
+	for _, entry := range entries {
+		if name, _, isNested := strings.Cut(strings.TrimPrefix(entry.Key, directory+"/"), "/"); isNested {
+			names = append(names, name)
+		}
+	}
+	return slices.Compact(names), err
 }
 
 // Delete implements Store.

@@ -126,7 +126,7 @@ func TestBadObjectCostsOnlyItsRange(t *testing.T) {
 				requireOffsets(t, "the archive", next.GetExtent().Ranges, 0, 2, 4, 14)
 				requireOffsets(t, name+" log", fault.getSet(next.GetExtent()), 2, 4)
 			}
-			snapshot, err := ReadSnapshot(t.Context(), store, "")
+			snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
 			require.NoError(t, err)
 			readable, _, err := snapshot.ListRanges(t.Context())
 			require.NoError(t, errors.Join(err, readAll(t, snapshot.Log, 0, 2), readAll(t, snapshot.Log, 4, 14)))
@@ -203,7 +203,7 @@ func TestEverythingDeletedIsStoredAgain(t *testing.T) {
 	require.ErrorIs(t, err, ErrWrongStore)
 	f.audit(uploader)
 	requireOffsets(t, "missing log", uploader.GetExtent().Missing, 0, 4)
-	snapshot, err := ReadSnapshot(t.Context(), store, "")
+	snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
 	require.NoError(t, err)
 	require.Equal(t, "identity", snapshot.archive.ID, f.archive.ID)
 	f.requireRead(snapshot.Log, 4, 12)
@@ -218,14 +218,14 @@ func TestSegmentsNeedNoOtherObject(t *testing.T) {
 				f.appendBatch(record.KindTermStart, 0, make([]byte, record.HeaderSize))
 				f.appendSegments(1, 2, 10)
 				f.upload(uploader)
-				delete(store.objects, clusterIdentity.getProposalKey()) // It is of no use once the identity exists.
+				delete(store.objects, getProposalKey("cluster", 0)) // It is of no use once the identity exists.
 				keys := slices.Sorted(maps.Keys(store.objects))
 				for _, key := range keys {
 					if strings.Contains(key, pattern) && (name != "damaged" || len(store.objects[key].content) > 70) {
 						fault.apply(store, key)
 					}
 				}
-				snapshot, err := ReadSnapshot(t.Context(), store, "")
+				snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
 				require.NoError(t, err)
 				require.Equal(t, "terms", fmt.Sprint(snapshot.Branch.Terms), fmt.Sprint(f.log.GetState().Terms))
 				f.requireRead(snapshot.Log, 0, 14)
@@ -258,12 +258,12 @@ func TestForeignFilesAreIgnored(t *testing.T) {
 	uploader := NewUploader(nil)
 	f.upload(uploader)
 	require.Equal(t, "failure of expiry", uploader.GetExtent().ExpiryFailure, "")
-	snapshot, err := ReadSnapshot(t.Context(), store, "")
+	snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
 	require.NoError(t, err)
 	f.requireRead(snapshot.Log, 0, 14)
 
 	store.objects[strings.Replace(snapshot.Last.Key, ".v1.", ".v2.", 1)] = memoryObject{}
-	_, err = ReadSnapshot(t.Context(), store, "")
+	_, err = ReadSnapshot(t.Context(), store, Selector{})
 	require.ErrorContains(t, err, "format version 2")
 }
 
@@ -338,7 +338,7 @@ func TestAuditHasABoundedCostAndFindsEveryLoss(t *testing.T) {
 
 // restore returns a cluster that continues the archive of f.
 func (f *fixture) restore(store Store, cluster ids.ClusterID) *fixture {
-	snapshot, err := ReadSnapshot(f.t.Context(), store, f.archive.Cluster)
+	snapshot, err := ReadSnapshot(f.t.Context(), store, Selector{Cluster: f.archive.Cluster})
 	require.NoError(f.t, err)
 	continuation, err := snapshot.Continue(f.t.Context(), time.Unix(0, snapshot.Last.UnixNano))
 	require.NoError(f.t, err)
@@ -365,9 +365,9 @@ func TestRestoredClusterOutlivesItsAncestorsPrefix(t *testing.T) {
 	maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool {
 		_, isOld := before[key]
 		require.Equal(t, "whether the ancestor's prefix got "+key, !isOld && strings.HasPrefix(key, "cluster/"), false)
-		return strings.HasPrefix(key, "cluster/") || key == clusterIdentity.getIdentityKey()
+		return strings.HasPrefix(key, "cluster/") || key == getIdentityKey("cluster", 0)
 	})
-	snapshot, err := ReadSnapshot(t.Context(), store, "")
+	snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
 	require.NoError(t, err)
 	parent.requireRead(snapshot.Log, 0, 12)
 }
@@ -376,7 +376,7 @@ func TestDrillDoesNotHideItsOrigin(t *testing.T) {
 	parent, store, uploader := newArchivedFixture(t)
 	requireChoice := func() {
 		t.Helper()
-		snapshot, err := ReadSnapshot(t.Context(), store, "")
+		snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
 		require.NoError(t, err)
 		require.Equal(t, "cluster", snapshot.GetCluster(), "cluster")
 	}
@@ -386,20 +386,20 @@ func TestDrillDoesNotHideItsOrigin(t *testing.T) {
 	requireChoice()
 	drill.appendSegments(1, 2, 10)
 	drill.upload(new(Uploader))
-	_, err := ReadSnapshot(t.Context(), store, "")
+	_, err := ReadSnapshot(t.Context(), store, Selector{})
 	require.ErrorContains(t, err, "a-drill ends at offset 14, as of 1970-01-01T00:00:14Z; it was restored from cluster at offset 12")
 	parent.appendSegments(3, 2, 10)
 	parent.upload(uploader)
-	delete(store.objects, clusterIdentity.getIdentityKey())
+	delete(store.objects, getIdentityKey("cluster", 0))
 	requireChoice()
-	snapshot, err := ReadSnapshot(t.Context(), store, "a-drill")
+	snapshot, err := ReadSnapshot(t.Context(), store, Selector{Cluster: "a-drill"})
 	require.NoError(t, err)
 	require.Equal(t, "omissions", fmt.Sprint(snapshot.ListOmissions()), "[it lacks the 6 records that cluster cluster saved after the restore at offset 12]")
 
 	// The origin of a real restore may have gone on for a while.
 	drill.appendSegments(5, 2, 10)
 	drill.upload(new(Uploader))
-	_, err = ReadSnapshot(t.Context(), store, "")
+	_, err = ReadSnapshot(t.Context(), store, Selector{})
 	require.ErrorContains(t, err, "it lacks the 6 records")
 }
 

@@ -10,7 +10,9 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -64,7 +66,7 @@ func (c *watchedConn) Write(data []byte) (int, error) {
 
 const writerMetadataKey = "writer"
 
-// processWriterID is shared by every store, since a node opens its store again at each check.
+// processWriterID is shared by every store, since a node opens another when its settings change.
 var processWriterID = rand.Text()
 
 // s3Store is a prefix of a bucket.
@@ -74,6 +76,9 @@ type s3Store struct {
 	// prefix is empty or ends with a slash.
 	prefix   string
 	endpoint string
+	region   string
+	// credentials may be replaced while requests are in progress.
+	credentials atomic.Pointer[aws.Credentials]
 	// writerID is in the metadata of each object that it creates.
 	writerID string
 	// partSlots bounds the parts in flight, across uploads.
@@ -117,10 +122,15 @@ func openS3Store(bucket, prefix string, options StoreOptions) (*s3Store, error) 
 	if err != nil {
 		return nil, err
 	}
-	client := s3.New(s3.Options{
+	s := &s3Store{
+		endpoint: settings.Endpoint, region: settings.Region, bucket: &bucket, prefix: strings.TrimPrefix(prefix+"/", "/"),
+		writerID: processWriterID, partSlots: make(chan struct{}, maxConcurrentParts),
+	}
+	s.setCredentials(settings)
+	s.client = s3.New(s3.Options{
 		BaseEndpoint: &settings.Endpoint, Region: settings.Region, UsePathStyle: true, DisableS3ExpressSessionAuth: new(true),
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-			return aws.Credentials{AccessKeyID: settings.AccessKeyID, SecretAccessKey: settings.SecretAccessKey, SessionToken: settings.SessionToken}, nil
+			return *s.credentials.Load(), nil
 		}),
 		HTTPClient: s3Sender{options.LimitNetwork}, HTTPSignerV4: newS3Signer(),
 		Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
@@ -132,10 +142,13 @@ func openS3Store(bucket, prefix string, options StoreOptions) (*s3Store, error) 
 		ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 		ContinueHeaderThresholdBytes: -1,
 	})
-	return &s3Store{
-		client: client, endpoint: settings.Endpoint, bucket: &bucket, prefix: strings.TrimPrefix(prefix+"/", "/"),
-		writerID: processWriterID, partSlots: make(chan struct{}, maxConcurrentParts),
-	}, nil
+	return s, nil
+}
+
+func (s *s3Store) setCredentials(settings Settings) {
+	s.credentials.Store(&aws.Credentials{
+		AccessKeyID: settings.AccessKeyID, SecretAccessKey: settings.SecretAccessKey, SessionToken: settings.SessionToken,
+	})
 }
 
 // classifyS3Error adds the sentinel that err stands for. A 409, for a conflicting
@@ -259,20 +272,13 @@ func (s *s3Store) List(ctx context.Context, directory, after string, limit int) 
 		input.StartAfter = new(s.prefix + after)
 	}
 	for pages := s3.NewListObjectsV2Paginator(s.client, input); pages.HasMorePages() && len(entries) < limit; {
-		page, err := pages.NextPage(ctx)
+		page, err := readNextPage(ctx, pages, directory)
 		if err != nil {
-			return nil, classifyS3Error(directory, err)
-		}
-		// The library takes a 200 without a listing for an empty one, which would report every object as lost.
-		if page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages() {
-			return nil, fmt.Errorf("the store's listing of %s has neither an end nor a continuation token", directory)
+			return nil, err
 		}
 		for _, object := range page.Contents {
-			key := aws.ToString(object.Key)
-			if decoded, err := url.QueryUnescape(key); err == nil && page.EncodingType == types.EncodingTypeUrl {
-				key = decoded
-			}
-			if key = strings.TrimPrefix(key, s.prefix); key <= after {
+			key := strings.TrimPrefix(decodeKey(page, object.Key), s.prefix)
+			if key <= after {
 				return nil, fmt.Errorf("the store listed %s after %s, expected ascending keys", key, after)
 			}
 			if after = key; !strings.HasSuffix(key, "/") {
@@ -281,6 +287,41 @@ func (s *s3Store) List(ctx context.Context, directory, after string, limit int) 
 		}
 	}
 	return entries[:min(limit, len(entries))], nil
+}
+
+func readNextPage(ctx context.Context, pages *s3.ListObjectsV2Paginator, directory string) (*s3.ListObjectsV2Output, error) {
+	page, err := pages.NextPage(ctx)
+	if err != nil {
+		return nil, classifyS3Error(directory, err)
+	}
+	// The library takes a 200 without a listing for an empty one, which would report every object as lost.
+	if page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages() {
+		return nil, fmt.Errorf("the store's listing of %s has neither an end nor a continuation token", directory)
+	}
+	return page, nil
+}
+
+func (s *s3Store) ListDirectories(ctx context.Context, directory string) (names []string, err error) {
+	input := &s3.ListObjectsV2Input{
+		Bucket: s.bucket, Prefix: new(s.prefix + directory + "/"), Delimiter: new("/"), EncodingType: types.EncodingTypeUrl,
+	}
+	for pages := s3.NewListObjectsV2Paginator(s.client, input); pages.HasMorePages(); {
+		page, err := readNextPage(ctx, pages, directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, common := range page.CommonPrefixes {
+			names = append(names, path.Base(decodeKey(page, common.Prefix)))
+		}
+	}
+	return names, nil
+}
+
+func decodeKey(page *s3.ListObjectsV2Output, key *string) string {
+	if decoded, err := url.QueryUnescape(aws.ToString(key)); err == nil && page.EncodingType == types.EncodingTypeUrl {
+		return decoded
+	}
+	return aws.ToString(key)
 }
 
 // isCold misses the archive tiers of Intelligent-Tiering, which a listing does not show.

@@ -17,22 +17,30 @@ import (
 // Snapshot is the newest branch of an archived log at one moment, for a reader without a cluster.
 type Snapshot struct {
 	*Log
+	Entry  CatalogEntry
 	Branch Branch
 	// First is the first offset that an object has. There may be holes before Last.
 	First ids.Offset
 	Last  Segment
-	// Others holds the other clusters in the store, if ReadSnapshot chose this one, and otherwise its ancestors.
+	// Others holds this log in the other clusters of the store, if its cluster was not named, and otherwise in its ancestors.
 	Others []*Snapshot
 }
 
-// OpenSnapshot finds the ends of the log "default" in the store at url. cluster may be empty, if the store
-// has one cluster, or one whose log is plainly the main line.
-func OpenSnapshot(ctx context.Context, url string, options StoreOptions, cluster ids.ClusterID) (*Snapshot, error) {
+// Selector names an archived log. Its zero value means ids.DefaultLog of the cluster whose log is plainly the main line.
+type Selector struct {
+	Cluster ids.ClusterID
+	Name    string
+	// ID, unless it is 0, is that of the log. Name, unless it is empty, must then agree with the catalog.
+	ID ids.LogID
+}
+
+// OpenSnapshot finds the ends of a log in the store at url.
+func OpenSnapshot(ctx context.Context, url string, options StoreOptions, selector Selector) (*Snapshot, error) {
 	store, err := OpenStore(url, options)
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := ReadSnapshot(ctx, store, cluster)
+	snapshot, err := ReadSnapshot(ctx, store, selector)
 	if err != nil {
 		return nil, fmt.Errorf("open the archive at %s: %w", url, err)
 	}
@@ -40,40 +48,54 @@ func OpenSnapshot(ctx context.Context, url string, options StoreOptions, cluster
 }
 
 // ReadSnapshot is OpenSnapshot for a store that is open.
-func ReadSnapshot(ctx context.Context, store Store, cluster ids.ClusterID) (*Snapshot, error) {
-	if cluster == "" {
-		return chooseSnapshot(ctx, store)
-	}
-	s, err := ReadLogSnapshot(ctx, store, cluster, ids.DefaultLog)
+func ReadSnapshot(ctx context.Context, store Store, selector Selector) (*Snapshot, error) {
+	log, err := resolveLog(ctx, store, selector)
 	if err != nil {
 		return nil, err
 	}
-	for _, ancestor := range s.archive.Ancestors {
-		if other, err := ReadLogSnapshot(ctx, store, ancestor.Cluster, ids.DefaultLog); err == nil { // It may be gone, and is not needed.
-			s.Others = append(s.Others, other)
-		}
+	chosen, err := chooseCluster(ctx, store, selector.Cluster, selectOneLog(log))
+	if err != nil {
+		return nil, err
 	}
-	return s, nil
+	s := chosen.Logs[0]
+	if selector.Name != "" && s.Entry.Name != "" && selector.Name != s.Entry.Name {
+		return nil, fmt.Errorf("the log with ID %d is named %s, not %s", log, s.Entry.Name, selector.Name)
+	}
+	return s, s.checkHasSegment()
 }
 
 var errNoSegment = errors.New("has archived no segment")
 
-// ReadLogSnapshot finds the ends of one log of cluster, and needs only its segments.
-// With errNoSegment, the result has the cluster's identity, if there is one.
-func ReadLogSnapshot(ctx context.Context, store Store, cluster ids.ClusterID, log ids.LogID) (*Snapshot, error) {
-	a, err := Open(ctx, store, cluster, log)
+// HasSegment reports whether Last is set.
+func (s *Snapshot) HasSegment() bool { return s.Last.Key != "" }
+
+// GetEndTime returns the time of Last, or the zero value.
+func (s *Snapshot) GetEndTime() time.Time {
+	if !s.HasSegment() {
+		return time.Time{}
+	}
+	return time.Unix(0, s.Last.UnixNano).UTC()
+}
+
+func (s *Snapshot) checkHasSegment() error {
+	if s.HasSegment() {
+		return nil
+	}
+	return fmt.Errorf("cluster %s %w yet of %s", s.GetCluster(), errNoSegment, s.Entry.FormatLog())
+}
+
+// readLogSnapshot finds the ends of one log, and needs only its segments. The result may have none.
+func readLogSnapshot(ctx context.Context, store Store, entry CatalogEntry) (*Snapshot, error) {
+	a, err := Open(ctx, store, entry.Cluster, entry.Log)
 	if isUnreadable(err) {
-		a = &Archive{Identity: Identity{Cluster: cluster, Log: log}, store: store}
+		a = &Archive{Identity: Identity{Cluster: entry.Cluster, Log: entry.Log}, store: store}
 	} else if err != nil {
 		return nil, err
 	}
-	s := new(Snapshot)
-	last, err := s.openBranch(ctx, a, log)
-	if err != nil {
-		return nil, err
-	}
-	if last == nil {
-		return s, fmt.Errorf("cluster %s %w", cluster, errNoSegment)
+	s := &Snapshot{Entry: entry}
+	last, err := s.openBranch(ctx, a)
+	if err != nil || last == nil {
+		return s, err
 	}
 	s.Last = *last
 	if s.First, err = s.FindFirstOffset(ctx, s.Branch.TrimOffset); errors.Is(err, ErrNotFound) {
@@ -83,12 +105,12 @@ func ReadLogSnapshot(ctx context.Context, store Store, cluster ids.ClusterID, lo
 }
 
 // openBranch selects the newest branch, and returns its last segment or nil.
-func (s *Snapshot) openBranch(ctx context.Context, a *Archive, log ids.LogID) (last *Segment, err error) {
-	s.Branch, err = a.GetLog(log, nil).readNewestBranch(ctx)
+func (s *Snapshot) openBranch(ctx context.Context, a *Archive) (last *Segment, err error) {
+	s.Branch, err = a.GetLog(nil).readNewestBranch(ctx)
 	if err != nil && !isUnreadable(err) {
 		return nil, err
 	}
-	if s.Log = a.GetLog(log, s.Branch.Terms); a.ID == "" {
+	if s.Log = a.GetLog(s.Branch.Terms); a.ID == "" {
 		a.Ancestors = s.Branch.Ancestors
 	}
 	var after ids.Offset
@@ -150,7 +172,7 @@ const (
 
 // Continuation is the first log and configuration of a cluster that continues a Snapshot.
 type Continuation struct {
-	// Batches holds the last segment, and a checkpoint of Term that ends it.
+	// Batches holds the last segment, and a checkpoint of Term that ends it. Without a segment, only Term is set.
 	Batches []byte
 	// Term is above every term of the lost cluster, archived or not.
 	Term                       ids.Term
@@ -160,10 +182,14 @@ type Continuation struct {
 // Continue reads the last segment. The checkpoint after it has no producers, so a retry of an
 // append to the lost cluster ends as unknown rather than being stored twice.
 func (s *Snapshot) Continue(ctx context.Context, now time.Time) (*Continuation, error) {
-	c := &Continuation{
-		Term:      (s.Branch.Terms.LastTerm()/termStride + 2 + rand.N[ids.Term](termStrideCount)) * termStride, //nolint:gosec // It needs no secrecy.
-		Ancestors: append(slices.Clip(s.archive.Ancestors), topology.Ancestor{Cluster: s.archive.Cluster, End: s.Last.End}),
+	strideCount := s.Branch.Terms.LastTerm()/termStride + 2 + rand.N[ids.Term](termStrideCount) //nolint:gosec // It needs no secrecy.
+	c := &Continuation{Term: strideCount * termStride}
+	if count := len(s.archive.Ancestors); !s.HasSegment() && count > 0 {
+		return nil, fmt.Errorf("%w, which it inherited from cluster %s", s.checkHasSegment(), s.archive.Ancestors[count-1].Cluster)
+	} else if !s.HasSegment() {
+		return c, nil
 	}
+	c.Ancestors = append(slices.Clip(s.archive.Ancestors), topology.Ancestor{Cluster: s.archive.Cluster, End: s.Last.End})
 	for _, former := range slices.Concat(s.Branch.FormerAncestors, s.archive.FormerAncestors) {
 		if former.End.Position > s.Last.End.Position {
 			former.End = s.Last.End

@@ -65,7 +65,7 @@ func (u *Uploader) Stage(ctx context.Context, a *Archive, source Source, task *T
 	}
 	ctx = u.observeProgress(ctx)
 	send := sync.OnceValue(func() *pendingSegment {
-		l := a.GetLog(task.Log, task.Branch.Terms)
+		l := a.GetLog(task.Branch.Terms)
 		segment, err := l.describeSegment(ctx, source, bounds, nil)
 		if err != nil {
 			return nil

@@ -54,6 +54,8 @@ type Store interface {
 	// List returns, in order, the keys that are under directory, which may be empty, and sort
 	// after the key after. It returns fewer than limit only if there are no more.
 	List(ctx context.Context, directory, after string, limit int) ([]Entry, error)
+	// ListDirectories returns the names of the directories directly under directory, in any order. Some may have no object.
+	ListDirectories(ctx context.Context, directory string) ([]string, error)
 	// HasOtherWriter reports whether the object at key, for which a Commit has returned ErrExists, is known to be another process's.
 	HasOtherWriter(ctx context.Context, key string) bool
 	// Delete succeeds if the object is missing.
@@ -129,6 +131,11 @@ func createObject(ctx context.Context, store Store, key string, content []byte) 
 		return err
 	}
 	return upload.Commit()
+}
+
+func hasObjects(ctx context.Context, store Store, directory string) (bool, error) {
+	entries, err := store.List(ctx, directory, "", 1)
+	return err == nil && len(entries) > 0, err
 }
 
 // listEntries iterates over the keys that List gives, in pages that grow from firstPageEntries.

@@ -32,6 +32,10 @@ func (s timeoutStore) List(ctx context.Context, directory, after string, limit i
 	return callWithTimeout(ctx, s.timeout, func(ctx context.Context) ([]Entry, error) { return s.Store.List(ctx, directory, after, limit) })
 }
 
+func (s timeoutStore) ListDirectories(ctx context.Context, directory string) ([]string, error) {
+	return callWithTimeout(ctx, s.timeout, func(ctx context.Context) ([]string, error) { return s.Store.ListDirectories(ctx, directory) })
+}
+
 // silenceError reports a call in which no byte has moved for that long.
 type silenceError time.Duration
 

@@ -285,6 +285,7 @@ func (u *Uploader) commitSegment(ctx context.Context, l *Log, segment *Segment, 
 		delete(u.audit.checks, segment.GetRange())
 		return l.handleReadFailure(ctx, segment, err)
 	}
+	u.audit.hasNewSegment = true
 	if u.add(l, segment); u.failures[segment.GetRange()] != nil {
 		u.clearSuspect(ctx, l, segment.GetRange())
 	}

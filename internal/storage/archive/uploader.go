@@ -31,8 +31,10 @@ type Source interface {
 
 // Task is what an Uploader knows of the cluster during one call.
 type Task struct {
-	Log    ids.LogID
 	Branch Branch
+	// Description is that of the log's record at Epoch. That of ids.DefaultLog is not stored.
+	Description Description
+	Epoch       ids.Epoch
 	// Saved is the end of the local log that is saved, and so is on Branch.
 	Saved ids.Position
 	// Absent is saved log that no holder can supply, so the log before it is as complete as it gets.
@@ -57,7 +59,9 @@ type Task struct {
 	Recheck  wire.ArchiveRecheck
 	// AuditInterval is the period at which the store is compared with what it should have.
 	AuditInterval time.Duration
-	Now           time.Time
+	// DefersPeriodicWork postpones what NeedsTurn reports.
+	DefersPeriodicWork bool
+	Now                time.Time
 	// ReadClock times the reads of the source.
 	ReadClock func() time.Time
 }
@@ -73,7 +77,7 @@ func (t *Task) listLocalRanges(source SegmentFinder) ids.RangeSet {
 }
 
 // Uploader keeps one branch of one log in the store: it adds new segments, stores again whatever
-// is lost, and expires old ones. Every method but HasWork may overlap a call of Advance.
+// is lost, and expires old ones. Every method but HasWork and NeedsTurn may overlap a call of Advance.
 type Uploader struct {
 	inventory
 	audit   auditState
@@ -91,6 +95,9 @@ type Uploader struct {
 	cancellations []string
 	// branch is the last that was stored.
 	branch branchName
+	// description is the last that was compared with the store, and catalogEntry the entry that has it, if any.
+	description  Description
+	catalogEntry CatalogEntry
 	// blocked is log that cannot be uploaded until the next audit, and unfinished until then or until the log after it is local.
 	blocked, unfinished ids.RangeSet
 	fork                *wire.ArchiveRange
@@ -98,9 +105,11 @@ type Uploader struct {
 	expiredAt           time.Time
 	expiryError         error
 
-	staging   staging
-	extent    atomic.Pointer[wire.ArchiveExtent]
-	progress  atomic.Uint64
+	staging  staging
+	extent   atomic.Pointer[wire.ArchiveExtent]
+	progress atomic.Uint64
+	// lossCount counts the audits that have found log lost or unreadable.
+	lossCount atomic.Uint64
 	isStopped atomic.Bool
 }
 
@@ -134,16 +143,31 @@ func (u *Uploader) observeProgress(ctx context.Context) context.Context {
 
 // HasWork reports whether Advance is due.
 func (u *Uploader) HasWork(source SegmentFinder, task *Task) bool {
-	return !u.isSurveyed || u.branch != task.Branch.getName() || u.isAuditDue(task) || u.isExpiryDue(task) ||
+	return u.isAuditDue(task) || u.isExpiryDue(task) ||
 		u.releaseEpoch != task.ReleaseEpoch || len(u.listDueRechecks(task)) > 0 ||
 		len(u.listUploads(source, task)) > 0 || len(u.listCopies()) > 0
 }
+
+// NeedsTurn reports whether an audit or an expiry is due only because time has passed, in a log that is idle and intact.
+func (u *Uploader) NeedsTurn(task *Task) bool {
+	granted, deferred := *task, *task
+	granted.DefersPeriodicWork, deferred.DefersPeriodicWork = false, true
+	return u.isAuditDue(&granted) != u.isAuditDue(&deferred) || u.isExpiryDue(&granted) != u.isExpiryDue(&deferred)
+}
+
+// isDeferred is false for a log that has uploaded since its last audit, since the nodes are about to release those segments.
+func (u *Uploader) isDeferred(task *Task) bool {
+	return task.DefersPeriodicWork && !u.audit.hasNewSegment && len(u.blocked)+len(u.unfinished) == 0
+}
+
+// GetLossCount returns a number that grows when an audit finds that the store has lost log.
+func (u *Uploader) GetLossCount() uint64 { return u.lossCount.Load() }
 
 // Advance does a bounded part of each kind of work.
 func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task *Task) (err error) {
 	defer func() { u.isSurveyed = err == nil }()
 	ctx = u.observeProgress(ctx)
-	l := a.GetLog(task.Log, task.Branch.Terms)
+	l := a.GetLog(task.Branch.Terms)
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{
 		u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited, u.runRecheck,
 	} {

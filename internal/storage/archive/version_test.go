@@ -33,7 +33,7 @@ func TestOnlyCancellationsHaveVersion3(t *testing.T) {
 			cancellationCount++
 			require.Equal(t, "whether version 2 opens "+name, gapNamePattern.MatchString(name), false)
 			require.ErrorContains(t, envelope.ParseJSON(object.content, 2, new(struct{})), "format version is 3")
-		} else if path.Ext(name) == ".json" && key != clusterIdentity.getProposalKey() {
+		} else if path.Ext(name) == ".json" && key != getProposalKey("cluster", 0) {
 			require.NoError(t, envelope.ParseJSON(object.content, 2, new(struct{})))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -162,6 +163,19 @@ func (m *Metadata) GetValue(key string) json.RawMessage {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.values[key]
+}
+
+// ListValues returns what GetValue would for each key with prefix.
+func (m *Metadata) ListValues(prefix string) MetadataValues {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	values := MetadataValues{}
+	for key, value := range m.values {
+		if strings.HasPrefix(key, prefix) {
+			values[key] = value
+		}
+	}
+	return values
 }
 
 // Commit makes changes durable, all or none. After an error that may still happen: the next Commit includes them.

@@ -1,0 +1,104 @@
+package provision
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+)
+
+// ArchivedLog is a log in the store at URL.
+type ArchivedLog struct {
+	*archive.Snapshot
+	URL string
+}
+
+// GetName returns the name under which the log is restored.
+func (l ArchivedLog) GetName() string { return cmp.Or(l.Entry.Name, fmt.Sprint("log-", l.Entry.Log)) }
+
+// LogSelection says which logs to restore.
+type LogSelection struct {
+	// URLs has the stores of one cluster. Unless Cluster is set, the first decides which.
+	URLs         []string
+	StoreOptions archive.StoreOptions
+	Cluster      ids.ClusterID
+	ExcludedLogs []ids.LogID
+}
+
+// SelectLogs returns at least one log, in order of IDs, and warnings about those that it leaves out. It skips the deleted
+// ones. Of a log whose archive_url has changed from one store to another, it takes the later archive.
+func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog, warnings []string, err error) {
+	logsByID, newestEntries, omitted := map[ids.LogID]ArchivedLog{}, map[ids.LogID]archive.CatalogEntry{}, []archive.CatalogEntry(nil)
+	for _, url := range selection.URLs {
+		store, err := archive.OpenStore(url, selection.StoreOptions)
+		if err != nil {
+			return nil, nil, err
+		}
+		cluster, err := archive.ReadCluster(ctx, store, selection.Cluster)
+		if err != nil {
+			return nil, nil, fmt.Errorf("open the archive at %s: %w", url, err)
+		}
+		selection.Cluster, omitted = cluster.ID, append(omitted, cluster.ListOmittedLogs()...)
+		for _, snapshot := range cluster.Logs {
+			id := snapshot.Entry.Log
+			if other, isFound := logsByID[id]; !isFound || compareArchives(snapshot, other.Snapshot) > 0 {
+				logsByID[id] = ArchivedLog{snapshot, url}
+			}
+			if snapshot.Entry.Epoch > newestEntries[id].Epoch {
+				newestEntries[id] = snapshot.Entry
+			}
+		}
+	}
+	for _, entry := range omitted {
+		if _, isFound := logsByID[entry.Log]; !isFound {
+			warnings = append(warnings, fmt.Sprintf("%s is not restored: only cluster %s has it, from which %s was restored",
+				entry.FormatLog(), entry.Cluster, selection.Cluster))
+		}
+	}
+	if _, isFound := logsByID[ids.DefaultLog]; !isFound {
+		warnings = append(warnings, "the log default has no archive there, so it starts empty")
+	}
+	for _, id := range selection.ExcludedLogs {
+		if _, isFound := logsByID[id]; !isFound {
+			return nil, nil, topology.Refuse("the archive of cluster %s has no log with the excluded ID %d", selection.Cluster, id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(logsByID)) {
+		if !newestEntries[id].IsDeleted && !slices.Contains(selection.ExcludedLogs, id) {
+			logs = append(logs, logsByID[id])
+		}
+	}
+	return logs, warnings, checkSelectedLogs(selection.Cluster, logs)
+}
+
+func compareArchives(left, right *archive.Snapshot) int {
+	return cmp.Or(cmp.Compare(left.Last.Term, right.Last.Term), cmp.Compare(left.Last.End.Position, right.Last.End.Position),
+		cmp.Compare(left.Entry.Epoch, right.Entry.Epoch))
+}
+
+func checkSelectedLogs(cluster ids.ClusterID, logs []ArchivedLog) error {
+	switch {
+	case len(logs) == 0:
+		return topology.Refuse("every archived log of cluster %s is deleted or excluded", cluster)
+	case len(logs) == 1 && logs[0].Entry.Log == ids.DefaultLog && !logs[0].HasSegment():
+		return fmt.Errorf("cluster %s has archived no segment yet", cluster)
+	case len(logs) > topology.MaxLogCount:
+		return topology.Refuse("the archive has %d logs, and a cluster holds %d; leave some out with --exclude-log-id",
+			len(logs), topology.MaxLogCount)
+	}
+	logsByName := map[string]ArchivedLog{}
+	for _, log := range logs {
+		if other, isTaken := logsByName[log.GetName()]; isTaken {
+			return topology.Refuse("two logs have one name, and the archive has no record that either was deleted; "+
+				"leave one out with --exclude-log-id:\n  %s, of cluster %s\n  %s, of cluster %s",
+				other.Entry.FormatLog(), other.Describe(), log.Entry.FormatLog(), log.Describe())
+		}
+		logsByName[log.GetName()] = log
+	}
+	return nil
+}
