@@ -107,6 +107,7 @@ has the current figures.
 | [retirement-readers](retirement-readers.md) | Who reads the log of a retiring member, and how fast? |
 | [ci-runner](ci-runner.md) | How does CI use all cores without starving a cluster, and what bounds its time? |
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
+| [simulator-many-logs](simulator-many-logs.md) | How does it check several logs, and which planted errors does it find? |
 | [simulator-streams](simulator-streams.md) | How does a seed keep its faults when the code changes? |
 | [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |
 | [history-ledger](history-ledger.md) | How does it check every holder's window, and what did that find? |

@@ -21,11 +21,7 @@ const (
 // ReasonUnhealthy is Status.PrimaryUnreachable for a primary that answers, and reports a fault of its disk.
 const ReasonUnhealthy = "its flushes do not complete, or its unsaved log is damaged"
 
-const (
-	reasonReplaced = "another process answers at its address"
-	// reasonStopped may end: the appointed opening of a new log is still to come if its creation has failed.
-	reasonStopped = "its replica of the log has stopped"
-)
+const reasonReplaced = "another process answers at its address"
 
 // detector is this witness's own assessment of the primaries. It probes hosts (probe.go), so a tick costs nothing for a healthy log.
 // Only what happens after this witness has applied a term counts against that term, and no other change resets or trips it.
@@ -65,7 +61,7 @@ type primaryMonitor struct {
 	since      time.Time
 	firstCount uint64
 
-	// fault is reasonReplaced, reasonStopped, ReasonUnhealthy or "", as of reportedAt.
+	// fault is reasonReplaced, ReasonUnhealthy or "", as of reportedAt.
 	fault      string
 	reportedAt time.Time
 
@@ -220,9 +216,6 @@ func (c *Core) judgeReplicas(host *hostMonitor, reply *wire.ProbeReply) {
 		}
 		monitor.reportedAt = c.now
 		switch {
-		case report.Process.Boot == "":
-			c.setFault(monitor, reasonStopped)
-			continue
 		case !report.Process.IsSameOpening(monitor.primary):
 			c.setFault(monitor, reasonReplaced)
 			continue

@@ -6,6 +6,6 @@
 
 **Cause.** A replica that is not open has an empty report. The detector took that for another opening, a verdict that it never withdraws. But a failed creation uses up no incarnation, so the appointed opening was still to come.
 
-**Fix.** An empty report is a fault that ends when the host no longer lists the log as unfit.
+**Fix.** A failed opening uses up its incarnation, so the verdict is true. Letting the detector withdraw that verdict also worked, and was taken out again as a second rule for one case.
 
-**Tests.** `sim.TestPrimaryWhoseCreationFailedOnceIsNotDeposedLater`.
+**Tests.** The simulator's check of votes, with its fault of one log's files.

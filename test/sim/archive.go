@@ -122,11 +122,17 @@ func (s *logSimulation) releaseInOutage() {
 	})
 }
 
-// deleteMetadata spares the gaps, and a store that would then be empty like an unmounted one.
+// deleteMetadata spares the gaps, and each log for which the store would then be empty like an unmounted one.
 func (s *logSimulation) deleteMetadata() {
 	entries, _ := s.store.List(context.Background(), "", "", 1<<30) // It fails only for a host.
 	for _, entry := range entries {
-		if len(s.objects.segments) > 0 && strings.HasSuffix(entry.Key, ".json") && !strings.Contains(entry.Key, "/gaps/") {
+		owner := s.defaultLog
+		for _, log := range s.logs[1:] {
+			if strings.Contains(entry.Key, fmt.Sprint("log-", log.id)) {
+				owner = log
+			}
+		}
+		if len(owner.objects.segments) > 0 && strings.HasSuffix(entry.Key, ".json") && !strings.Contains(entry.Key, "/gaps/") {
 			_ = s.store.Delete(context.Background(), entry.Key)
 		}
 	}

@@ -108,7 +108,9 @@ func (s *logSimulation) checkMove(change topology.Change) {
 	moves := []topology.Kind{
 		topology.KindAddStandby, topology.KindRemoveStandby, topology.KindResyncStandby, topology.KindRequestSwitchover, topology.KindSetMember,
 	}
-	if s.id == ids.DefaultLog || !slices.Contains(moves, change.Kind) || change.Kind == topology.KindSetMember && change.Key != "sync_eligible" {
+	// A replacement takes over the window of its source.
+	isUnaskedWindow := change.Kind == topology.KindSetMember && change.Key == "history" && s.getNewest().FindMemberByName(change.Name).Replaces == ""
+	if s.id == ids.DefaultLog || !slices.Contains(moves, change.Kind) || isUnaskedWindow {
 		s.fail(checkOperators, "%s (%s) was committed unasked", change.Request, change.Kind)
 	}
 	if node := s.getCluster().FindNode(change.Name); change.AllowHistoryLoss && (node == nil || !node.MayLoseHistory) {

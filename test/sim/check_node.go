@@ -97,6 +97,9 @@ func (n *nodeShell) observeReportedEpoch() {
 func (n *nodeShell) checkState() {
 	s, state, view := n.sim, n.log.GetState(), n.core.GetReadView(n.readClock())
 	n.observeConfiguration(view.IsPrimary)
+	if n.core.IsMember() {
+		n.checkMembership("calls its membership confirmed")
+	}
 	previous := n.tip
 	n.observeLog(state)
 	if view.Saved != n.saved.getEnd() || !n.tip.hasPrefix(n.saved) {

@@ -50,7 +50,7 @@ var faultActions = []action{
 	{"outage beyond max_hold_bytes", (*logSimulation).outlastHold},
 	{"clock step", (*logSimulation).stepClock},
 	{"bit flip", (*logSimulation).injectBitFlip},
-	{"forged configuration", runOnDefaultLog((*logSimulation).forgeConfigurations)},
+	{"forged configuration", (*logSimulation).forgeConfigurations},
 	{"site loss and override", (*logSimulation).loseSite},
 }
 

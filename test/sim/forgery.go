@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -30,13 +31,17 @@ func (s *logSimulation) forgeConfigurations() {
 func (s *logSimulation) getAppliedConfiguration(h *host) *topology.View {
 	if n := s.getNode(h); n != nil {
 		return n.core.GetView()
-	} else if w := h.getWitness(); w != nil {
+	} else if w := h.getWitness(); w != nil && s.id == ids.DefaultLog {
 		return w.core.GetConfiguration()
 	}
 	return nil
 }
 
 func (s *logSimulation) isRemovedSince(h *host, known *topology.View) bool {
+	if s.id != ids.DefaultLog { // Its node may still be in the cluster.
+		isMember := func(later *epoch) bool { return later.configuration.FindMemberByName(h.Name) != nil }
+		return h.kind == kindNode && known.FindTombstone(h.Name) != nil && !slices.ContainsFunc(s.listEpochsFrom(known.Epoch), isMember)
+	}
 	return known.WasRemoved(h.Name) && !slices.ContainsFunc(s.listEpochsFrom(known.Epoch), func(later *epoch) bool {
 		return later.configuration.HasProcess(h.Name, h.kind == kindWitness)
 	})
@@ -44,6 +49,9 @@ func (s *logSimulation) isRemovedSince(h *host, known *topology.View) bool {
 
 func (s *logSimulation) offerForgery(forger, target *host, known *topology.View) {
 	s.count("removed process forged a configuration")
+	if s.id != ids.DefaultLog {
+		s.count("moved replica forged a configuration")
+	}
 	forged := *known
 	forged.Epoch = forgedNumber
 	now, peer := target.process.readClock(), wire.Peer{Endpoint: forger.Endpoint, IsWitness: forger.kind == kindWitness}

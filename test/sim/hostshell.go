@@ -123,9 +123,7 @@ func (p *hostShell) handleControl(from *host, message *wire.Control) {
 	p.hostCore.HandleControl(p.readClock(), from.getPeer(), message)
 	for _, n := range p.listOpenNodes() {
 		if announce := message.Announce; announce != nil && announce.FindLog(n.sim.id) != nil {
-			if n.checkState(); n.getStatus().Report.Confirmed {
-				n.checkMembership("calls its membership confirmed")
-			}
+			n.checkState()
 		}
 	}
 }

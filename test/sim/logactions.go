@@ -49,6 +49,18 @@ func (p *parameters) drawLogs(seed uint64) {
 	p.faults = slices.Concat(p.faults, drawSubset(seed, "log faults", logFaultActions))
 	selected := selectElements(logActions, func(action) bool { return s.drawChance(0.6) })
 	p.operatorActions = slices.Concat(p.operatorActions, selected, selected)
+	switch s.random.IntN(4) {
+	case 0: // Moves overlap with each other, and with changes of windows.
+		moves := selectActions(slices.Concat(logActions, operatorActions), "set placement", "rebalance", "remove node", "add standby", "remove member")
+		p.operatorActions, p.operatorGap = slices.Concat(moves, moves, windowActions), s.drawScale(100*time.Millisecond, time.Second)
+	case 1: // The witnesses lose disks while logs come and go.
+		p.faults = slices.Concat(p.faults, selectActions(faultActions, "old witness disk", "empty witness disk", "total power cut"))
+		p.operatorActions = slices.Concat(p.operatorActions, logActions)
+	}
+}
+
+func selectActions(actions []action, names ...string) []action {
+	return selectElements(actions, func(named action) bool { return slices.Contains(names, named.name) })
 }
 
 // createFirstLogs repeats its requests until the witnesses have taken them, or the faults end.

@@ -30,6 +30,11 @@ func (c *scenario) startNamedLog(name, replicas string, settings ...topology.Set
 	return created
 }
 
+// useLightLoad keeps the cost of a scenario with several logs near that of one.
+func useLightLoad(p *parameters) {
+	p.writerCount, p.appendInterval, p.readInterval = 1, 100*time.Millisecond, 100*time.Millisecond
+}
+
 var oneSyncStandby = topology.Setting{Key: "sync_standbys", Value: "1"}
 
 // moveReplicas returns once the members are those that replicas asks for.
@@ -44,7 +49,7 @@ func (c *scenario) hasSegmentFiles(h *host) bool { return len(c.getDisk(h).listS
 
 // If the primary forgot its proposal, it would save records without the candidate, which that proposal then puts into the commit set.
 func TestClusterEpochEndsNoProposalOfAnotherLog(t *testing.T) {
-	runScenario(t, nil, func(c *scenario) {
+	runScenario(t, useLightLoad, func(c *scenario) {
 		lab := c.startNamedLog("lab", "site0=3", oneSyncStandby)
 		until := c.now + 4*time.Second
 		c.delayControl = func(_ route, message *wire.Control) time.Duration {
@@ -58,6 +63,7 @@ func TestClusterEpochEndsNoProposalOfAnotherLog(t *testing.T) {
 		candidate, epoch := lab.getMemberHost(lab.proposals[0][1].Member), lab.getNewest().Epoch
 		heal()
 		healCandidate := c.partitionHosts([]*host{lab.n1}, []*host{candidate})
+		c.waitFor("writes wait for the candidate", func() bool { return !lab.getNode(lab.n1).getStatus().Primary.Writable })
 		c.setPolicy("failure_timeout", "3s")
 		c.waitFor("the primary knows the cluster's epoch", func() bool {
 			return lab.getNode(lab.n1).core.GetView().ClusterEpoch == c.getCluster().ClusterEpoch
@@ -70,33 +76,23 @@ func TestClusterEpochEndsNoProposalOfAnotherLog(t *testing.T) {
 }
 
 func TestLogWhoseFilesFailStopsNoOtherAndDoesNotResumeItsTerm(t *testing.T) {
-	runScenario(t, nil, func(c *scenario) {
+	runScenario(t, useLightLoad, func(c *scenario) {
 		lab, other := c.startNamedLog("lab", "all"), c.startNamedLog("orders", "all")
+		c.commitChange(topology.Change{Kind: topology.KindPauseFailover, Until: startTime.Add(time.Hour)})
 		first, term, since := lab.getNode(lab.n1), lab.getNewest().Term, c.now
 		first.failingOperation, first.failingLog = vfs.OperationSync, lab.logSimulation
 		c.waitFor("the replica is closed", func() bool { return first.hasEnded })
 		c.require(lab.n1.isRunning(), "the process has ended")
 		c.waitFor("the replica is open again", func() bool { return lab.getNode(lab.n1) != nil })
 		c.require(lab.getNode(lab.n1).process == first.process, "the process has restarted")
+		c.runFor(2 * time.Second)
+		c.require(!lab.getNode(lab.n1).isPrimary, "the reopened replica leads")
+		c.commitChange(topology.Change{Kind: topology.KindPauseFailover})
 		lab.waitForWrites()
 		c.require(lab.getNewest().Term > term, "term %d continues", term)
 		for _, unaffected := range []*scenario{c, other} {
 			c.require(unaffected.measureWorstPause(since) <= maxPause, "a write to %v waited for %v", unaffected, unaffected.measureWorstPause(since))
 		}
-	})
-}
-
-func TestPrimaryWhoseCreationFailedOnceIsNotDeposedLater(t *testing.T) {
-	runScenario(t, nil, func(c *scenario) {
-		c.commitChange(topology.Change{Kind: topology.KindPauseFailover, Until: startTime.Add(time.Hour)})
-		lab := c.createNamedLog("lab", "auto")
-		lab.n1.process.failingOperation, lab.n1.process.failingLog = vfs.OperationRename, lab.logSimulation
-		lab.waitForWrites()
-		c.require(lab.n1.process.logsWithIOError[lab.id], "the creation has not failed")
-		c.runFor(time.Second)
-		c.commitChange(topology.Change{Kind: topology.KindPauseFailover})
-		c.runFor(3 * time.Second)
-		lab.requireTerm(1)
 	})
 }
 
@@ -121,7 +117,7 @@ func TestDamagedLogStopsNoOther(t *testing.T) {
 func TestWitnessesWithOldDisksAdoptALogFromItsFewNodes(t *testing.T) {
 	for name, losesCreation := range map[string]bool{"creation": true, "move": false} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, nil, func(c *scenario) {
+			runScenario(t, useLightLoad, func(c *scenario) {
 				if losesCreation {
 					applyToEach(c.witnesses, (*host).saveImage)
 				}
@@ -135,6 +131,8 @@ func TestWitnessesWithOldDisksAdoptALogFromItsFewNodes(t *testing.T) {
 				heal := c.partitionHosts(members, c.witnesses)
 				applyToEach(c.witnesses, func(h *host) { h.restoreImage(0) })
 				applyToEach(c.witnesses, (*host).startProcess)
+				members[0].killProcess() // It will ask about a log or an epoch that the witnesses lack.
+				members[0].startProcess()
 				c.runFor(10 * time.Second)
 				c.require(lab.getNewest().Epoch == epoch, "the log has changed without its members")
 				heal()
@@ -146,6 +144,7 @@ func TestWitnessesWithOldDisksAdoptALogFromItsFewNodes(t *testing.T) {
 					c.require(lab.hasSegmentFiles(h), "%s has deleted its replica", h)
 				}
 				lab.getPrimaryHost().killProcess()
+				lab.getPrimaryHost().startProcess()
 				lab.waitForNewTerm()
 			})
 		})
@@ -155,7 +154,7 @@ func TestWitnessesWithOldDisksAdoptALogFromItsFewNodes(t *testing.T) {
 func TestReplicaThatWasMovedAwayServesNothingAndIsDeleted(t *testing.T) {
 	for name, returnsWithImage := range map[string]bool{"after a partition": false, "with an old disk": true} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, nil, func(c *scenario) {
+			runScenario(t, useLightLoad, func(c *scenario) {
 				lab := c.startNamedLog("lab", "site0=3,site2=1")
 				if returnsWithImage {
 					c.n6.saveImage()
@@ -183,7 +182,7 @@ func TestReplicaThatWasMovedAwayServesNothingAndIsDeleted(t *testing.T) {
 }
 
 func TestRecreatedLogSharesNothingWithTheDeletedOne(t *testing.T) {
-	runScenario(t, useArchive, func(c *scenario) {
+	runScenario(t, func(p *parameters) { useArchive(p); useLightLoad(p) }, func(c *scenario) {
 		deleted := c.startNamedLog("lab", "all")
 		c.waitFor("a segment is archived", func() bool { return len(deleted.objects.segments) > 0 })
 		c.n6.killProcess()
@@ -203,6 +202,9 @@ func TestNewLogBecomesWritableAfterAFaultOfItsFirstCommitSet(t *testing.T) {
 		"killed primary":    func(lab *scenario) { lab.n1.killProcess() },
 		"emptied primary":   func(lab *scenario) { restartEmpty(lab.n1) },
 		"emptied successor": func(lab *scenario) { restartEmpty(lab.sync1) },
+		"failed creation": func(lab *scenario) {
+			lab.n1.process.failingOperation, lab.n1.process.failingLog = vfs.OperationRename, lab.logSimulation
+		},
 		"power cut": func(lab *scenario) {
 			applyToEach(lab.listHosts(kindNode), (*host).cutPower)
 			applyToEach(lab.listHosts(kindNode), (*host).startProcess)
@@ -210,7 +212,7 @@ func TestNewLogBecomesWritableAfterAFaultOfItsFirstCommitSet(t *testing.T) {
 	}
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, nil, func(c *scenario) {
+			runScenario(t, useLightLoad, func(c *scenario) {
 				lab := c.createNamedLog("lab", "auto")
 				c.runFor(c.drawScale(10*time.Microsecond, 20*time.Millisecond))
 				inject(lab)
@@ -223,7 +225,7 @@ func TestNewLogBecomesWritableAfterAFaultOfItsFirstCommitSet(t *testing.T) {
 
 // The witnesses know no saved offset, and the log is still in its first epoch. Only the disk IDs tell these replicas from new ones.
 func TestEmptiedReplicasDoNotStartANewLogAgain(t *testing.T) {
-	runScenario(t, nil, func(c *scenario) {
+	runScenario(t, useLightLoad, func(c *scenario) {
 		lab := c.createNamedLog("lab", "site1=2", oneSyncStandby)
 		members := []*host{lab.n1, lab.sync1}
 		c.waitFor("both replicas are confirmed", func() bool {
@@ -242,7 +244,7 @@ func TestEmptiedReplicasDoNotStartANewLogAgain(t *testing.T) {
 }
 
 func TestHostFindsTheChangesWhoseAnnouncementsWereLost(t *testing.T) {
-	runScenario(t, nil, func(c *scenario) {
+	runScenario(t, useLightLoad, func(c *scenario) {
 		deleted, changed := c.startNamedLog("lab", "all"), c.startNamedLog("orders", "all")
 		heal := c.cutRoutes(c.witnesses, []*host{c.n6})
 		deleted.commitChange(topology.Change{Kind: topology.KindDeleteLog})
@@ -260,7 +262,7 @@ func TestHostFindsTheChangesWhoseAnnouncementsWereLost(t *testing.T) {
 func TestRemovedNodeLeavesEveryLog(t *testing.T) {
 	for name, isReachable := range map[string]bool{"reachable": true, "unreachable": false} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, nil, func(c *scenario) {
+			runScenario(t, useLightLoad, func(c *scenario) {
 				logs := []*scenario{c.startNamedLog("lab", "auto"), c.startNamedLog("orders", "all"), c.startNamedLog("ward", "site0=2", oneSyncStandby)}
 				removed := logs[2].n1
 				if !isReachable {

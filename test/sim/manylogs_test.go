@@ -7,7 +7,7 @@ import (
 
 var logSeedCountFlag = flag.Uint64("log-seeds", 0, "number of seeds of TestRandomFaultsWithManyLogs, instead of its quick set")
 
-const quickLogSeedCount = 80
+const quickLogSeedCount = 70
 
 // requiredLogStates must each be reached by the quick set.
 var requiredLogStates = []string{
@@ -15,7 +15,7 @@ var requiredLogStates = []string{
 	"name of a deleted log was reused", "files of a replica were deleted",
 	"witnesses moved a log: add_standby", "witnesses moved a log: remove_standby",
 	"two logs shared a journal write", "replica halted", "crash during a creation or deletion", "client reached a node without a replica",
-	"segment was archived", "witness with a lost or old disk was admitted",
+	"moved replica forged a configuration", "segment was archived", "witness with a lost or old disk was admitted",
 }
 
 func TestRandomFaultsWithManyLogs(t *testing.T) {

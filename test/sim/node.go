@@ -46,6 +46,9 @@ func (p *hostShell) openNode(opened *hostcore.Replica) {
 		log: log, encoder: frames.Encoder{Log: log},
 	}
 	n.disk = replication.Disk{Log: log, Identities: p.storage.Identities, Archive: n.newArchiveAccess()}
+	if s.openings[opening{p.boot, n.incarnation}] != nil {
+		s.fail(checkEpochs, "%s opens a second replica with incarnation %d", p.boot, n.incarnation)
+	}
 	opened.Shell, p.hasEvents = n, true
 	p.nodes, n.replica.node, s.openings[opening{p.boot, n.incarnation}] = append(p.nodes, n), n, n
 	n.checkRecovery()

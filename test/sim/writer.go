@@ -229,7 +229,11 @@ func (c *nodeSession) handleWritable() {}
 func (c *nodeSession) handleClosed() {}
 
 func (c *nodeSession) handleMessage(message any) bool {
-	n := c.sim.getNode(c.shell.host)
+	log := c.sim
+	if appended, isAppend := message.(wire.Append); isAppend { // A node goes by the frame alone.
+		log = log.findLog(appended.Log)
+	}
+	n := log.getNode(c.shell.host)
 	if n == nil {
 		c.refuseRequest(message)
 		return true
@@ -250,9 +254,6 @@ func (c *nodeSession) handleMessage(message any) bool {
 }
 
 func (c *nodeSession) serveAppend(n *nodeShell, appended wire.Append) {
-	if appended.Log != c.sim.id {
-		c.sim.fail(checkIsolation, "a writer sent an append for log %d", appended.Log)
-	}
 	pending := &nodeAppend{nodeSession: c, node: n, query: n.startOffsetQuery(), expectedOffset: appended.ExpectedOffset}
 	pending.hasCursor = appended.PreviousTerm != 0
 	request, refusal := replication.NewRequest(appended, pending)
