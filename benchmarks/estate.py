@@ -21,7 +21,7 @@ from typing import Any
 from commands import CommandRunner
 
 FULL_LOG_COUNT, FULL_RATE, ACTIVE_SHARE, LOG_SKEW = 3000, 200_000, 0.4, 1.2
-MAX_PAUSE_MS, MAX_FAILOVER_MS = 200, 500
+MAX_PAUSE_MS, MAX_FAILOVER_MS, FAILURE_TIMEOUT_MS = 200, 500, 2000
 IDLE_SECONDS, SETTLE_SECONDS, FAULT_DELAY_SECONDS = 5, 10, 3
 
 
@@ -166,13 +166,13 @@ def measure_replacement(estate: Estate) -> None:
 
 
 def measure_estate(estate: Estate) -> None:
-    failure_timeout_ms = json.loads(estate.run("status --json"))["configuration"]["policy"]["failure_timeout_ns"] / 1e6
+    estate.run(f"policy set failure_timeout {FAILURE_TIMEOUT_MS}ms --yes")
     for measure in [
         measure_idle_logs,
         measure_cold_start,
         measure_steady_load,
         lambda estate: measure_node_fault(estate, "kill", "start", MAX_FAILOVER_MS),
-        lambda estate: measure_node_fault(estate, "pause", "resume", failure_timeout_ms + MAX_FAILOVER_MS),
+        lambda estate: measure_node_fault(estate, "pause", "resume", FAILURE_TIMEOUT_MS + MAX_FAILOVER_MS),
         measure_replacement,
     ]:
         estate.wait_until_healthy()
