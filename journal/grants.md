@@ -17,7 +17,9 @@ by the code that already does that for the record, and nothing new can be lost.
 The record is a map of name, pattern and rights, which is replaced and never edited. An epoch that leaves it alone shares the map, so cloning and
 comparing the record cost nothing more. A name stays after its last grant, or it would regain `default`.
 
-**Size.** The record travels whole with each epoch of `default`, so the count of grants is bounded.
+**Size.** The record travels whole with each epoch of `default`, so the grants are bounded, at 512 KiB.
+3,000 names with a log each take 130 KB. On six processes that shared three overloaded cores, granting them in 94 changes took 14 s, and a command then took 0.6 s.
+The first bound was a count, 12,000. With the longest names that is 2 MB, and at 1.6 MB a change took 1 s and each witness 370 to 400 MB, so the bound is now in bytes.
 
 HTTP responses never have the grants, except to a witness that restores the record from a node. With them, each of 3,000 clients would have fetched
 all 3,000 grants to find its log, and seen the names of the others.
@@ -44,6 +46,7 @@ Clients take a refusal as final. So a process without a configuration answers `u
 
 - With the witnesses down, a lookup of a forbidden log was retried until its timeout: it needed a majority of all servers to refuse. Now more refusals than acceptances end it.
 - `request.WithContext` copies the request, and the copy did not get the trailer, so a `Content-Digest` there went unchecked. Its test caught that. The router now makes one copy.
+- A receiver ignored the refusals of its reports, so a fenced one, which appends nothing, ran on without its grant. It now stops at the first.
 - 256 grants in one change exceeded the 8 KiB of a change. 32 of the longest fit.
 
 ## Revoking a pattern

@@ -119,7 +119,8 @@ func newAccessListCommand() *cobra.Command {
 		isOtherName := func(name string) bool { return len(names) > 0 && name != names[0] }
 		list.WithoutAccess = slices.DeleteFunc(list.WithoutAccess, func(name string) bool { return isOtherName(name) || *logName != "" })
 		list.Grants = slices.DeleteFunc(list.Grants, func(grant topology.Grant) bool {
-			return isOtherName(grant.Name) || *logName != "" && *logName != grant.Pattern && !topology.MatchLogPattern(grant.Pattern, *logName)
+			coversLog := *logName == "" || *logName == grant.Pattern || topology.MatchLogPattern(grant.Pattern, *logName)
+			return isOtherName(grant.Name) || !coversLog
 		})
 		return printReport(command, list, func(output io.Writer) {
 			rows := [][]string{{"CERTIFICATE", "LOGS", "RIGHTS"}}

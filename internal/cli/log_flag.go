@@ -19,7 +19,9 @@ const (
 )
 
 // patternCommands act on every log that --log matches.
-var patternCommands = []string{"check", "verify", "switchover", "policy show", "policy set", "log list", "access grant", "access revoke", "access list"}
+var patternCommands = []string{
+	"check", "verify", "switchover", "policy show", "policy set", "log list", "access grant", "access revoke", "access list",
+}
 
 func getCommandName(command *cobra.Command) string {
 	return strings.TrimPrefix(command.CommandPath(), command.Root().Name()+" ")

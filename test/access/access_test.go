@@ -20,7 +20,8 @@ import (
 
 func TestEachTeamReachesOnlyItsLogs(t *testing.T) {
 	cluster := startCluster(t)
-	operator, lab, auditor := openAdmin(t, cluster), newUser(t, cluster, pki.RoleWriter, "lab"), newUser(t, cluster, pki.RoleReader, "auditor")
+	operator := openAdmin(t, cluster)
+	lab, auditor := newUser(t, cluster, pki.RoleWriter, "lab"), newUser(t, cluster, pki.RoleReader, "auditor")
 	lab.expectSuccess("append")
 	lab.expectFailure("append --log lab-a", "certificate lab", "epochlog access grant lab --log lab-a --rights read,append")
 
@@ -170,7 +171,8 @@ func TestClusterWorksWithAGrantForEachOfManyLogs(t *testing.T) {
 		change := topology.Change{Kind: topology.KindGrantAccess}
 		for ; count < grantCount && len(change.Grants) < topology.MaxGrantsPerChange; count++ {
 			name := fmt.Sprintf("clinic-%d", count)
-			change.Grants = append(change.Grants, topology.Grant{Name: name, Pattern: name, Rights: topology.RightRead | topology.RightAppend})
+			grant := topology.Grant{Name: name, Pattern: name, Rights: topology.RightRead | topology.RightAppend}
+			change.Grants = append(change.Grants, grant)
 		}
 		_, err := cluster.GetAdmin().Submit(cluster.NewContext(), change)
 		require.NoError(t, err)

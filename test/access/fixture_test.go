@@ -94,7 +94,8 @@ func (u *user) newClient(logName string) *client.Client {
 }
 
 func (u *user) startRequest(method, processName, path string) *http.Response {
-	request, err := http.NewRequestWithContext(u.cluster.NewContext(), method, "https://"+u.cluster.FindProcess(processName).Address+path, nil)
+	url := "https://" + u.cluster.FindProcess(processName).Address + path
+	request, err := http.NewRequestWithContext(u.cluster.NewContext(), method, url, nil)
 	require.NoError(u.t, err)
 	request.Close = true
 	response, err := u.dialer.NewHTTPClient().Do(request)

@@ -34,7 +34,8 @@ var routeRights = map[string]string{
 	"GET /v1/records": "read", "GET /v1/records/{offset}": "read", "GET /v1/rights": "read",
 
 	"GET /v1/bounds": anyRight, "GET /v1/history": anyRight, "GET /v1/status": anyRight, "GET /v1/check": anyRight,
-	"GET /v1/configuration": anyRight, "GET /v1/process": anyRight, "GET /primary": anyRight, "GET /standby": anyRight, "GET /readyz": anyRight,
+	"GET /v1/configuration": anyRight, "GET /v1/process": anyRight,
+	"GET /primary": anyRight, "GET /standby": anyRight, "GET /readyz": anyRight,
 
 	"GET /v1/segments": adminRole, "GET /v1/archive/check": adminRole, "GET /v1/digests": adminRole, "POST /v1/trust-disks": adminRole,
 	"POST /v1/changes": adminRole, "GET /v1/access": adminRole, "POST /v1/logs": adminRole, "DELETE /v1/logs/{log}": adminRole,
@@ -84,7 +85,8 @@ func TestEachRequestNeedsItsRight(t *testing.T) {
 			for _, request := range listNativeRequests(status.LogID) {
 				expected := logName != "lab-a" || request.right != anyRight && request.right != right
 				if actual := writer.isForbidden(status.Primary, request.service, request.messages); actual != expected {
-					t.Errorf("%T on %s with the right %s on lab-a: forbidden = %t", request.messages[len(request.messages)-1], logName, right, actual)
+					t.Errorf("%T on %s with the right %s on lab-a: forbidden = %t",
+						request.messages[len(request.messages)-1], logName, right, actual)
 				}
 			}
 		}
@@ -94,7 +96,8 @@ func TestEachRequestNeedsItsRight(t *testing.T) {
 	reader := newUser(t, cluster, pki.RoleReader, "remote-reader")
 	for _, process := range []string{"main-1", "witness-1"} {
 		for _, path := range []string{"/v1/history", "/v1/status", "/v1/check", "/v1/configuration", "/v1/process", "/v1/logs", "/metrics"} {
-			if _, body := reader.sendRequest(http.MethodGet, process, path); strings.Contains(body, "pharmac") || strings.Contains(body, "lab-a") {
+			_, body := reader.sendRequest(http.MethodGet, process, path)
+			if strings.Contains(body, "pharmac") || strings.Contains(body, "lab-a") {
 				t.Errorf("%s of %s shows other logs to a reader of `default`: %s", path, process, body)
 			}
 		}
@@ -146,7 +149,9 @@ type nativeRequest struct {
 
 func listNativeRequests(log ids.LogID) []nativeRequest {
 	payload := record.Payload(nil).AppendRecord([]byte("native"))
-	message := &wire.Append{Log: log, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Checksum: payload.ComputeChecksum(), Payload: payload}
+	message := &wire.Append{
+		Log: log, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Checksum: payload.ComputeChecksum(), Payload: payload,
+	}
 	return []nativeRequest{
 		{wire.ServiceClient, "append", []wire.Message{message}},
 		{wire.ServiceClient, anyRight, []wire.Message{&wire.LinkSelect{Log: log}, &wire.Locate{Log: log}}},
@@ -204,7 +209,9 @@ func (u *user) isForbidden(nodeName string, service wire.Service, messages []wir
 // checkClientFrameTypes fails if a session accepts a type of request that has no decision here.
 func (u *user) checkClientFrameTypes() {
 	// The last three have no reply, and the first of them takes the right append.
-	decided := []wire.Type{wire.TypeAppend, wire.TypeLocate, wire.TypeGetBounds, wire.TypeCloseProducer, wire.TypeLinkSelect, wire.TypeLinkClose}
+	decided := []wire.Type{
+		wire.TypeAppend, wire.TypeLocate, wire.TypeGetBounds, wire.TypeCloseProducer, wire.TypeLinkSelect, wire.TypeLinkClose,
+	}
 	for number := range math.MaxUint8 + 1 {
 		frameType := wire.Type(number)
 		if frameType.IsIgnored() || slices.Contains(decided, frameType) {

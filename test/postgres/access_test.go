@@ -40,11 +40,18 @@ func TestPostgresCommandsWorkWithGrantedCertificates(t *testing.T) {
 		t.Fatalf("the connection without a grant gave error %v, expected it to be closed", err)
 	}
 
+	fence := []string{"postgres", "fence", "--log", "orders", "--context", f.issueBundle("writer", "patroni")}
+	grant("patroni", "read,append")
+	f.expectStatus(3, "lacks the right fence on log orders", "", fence...)
+	primary.execute("INSERT INTO commits VALUES (2)")
+	grant("patroni", "fence")
+	f.cluster.MustRun("", fence...)
+
 	f.cluster.MustRun("", "access", "revoke", "receiver", "--rights", "append")
 	receiver.expectFailure("lacks the right append on log orders")
 
 	f.cluster.MustRun("", "access", "revoke", "restore")
 	grant("restore", "read")
 	restored, _ := f.restoreBackup("orders-backup", "restored", "--log", "orders")
-	restored.expectRows("{0,1}")
+	restored.expectRows("{0,1,2}")
 }

@@ -72,5 +72,6 @@ func (c Caller) Check(logName string, right topology.Rights) *wire.Error {
 
 func (c Caller) newRefusal(problem, logName string, suggested topology.Rights) *wire.Error {
 	return wire.NewError(wire.CodeForbidden,
-		"certificate %s %s on log %s; an admin can run `epochlog access grant %[1]s --log %[3]s --rights %[4]s`", c.Name, problem, logName, suggested)
+		"certificate %s %s on log %s; an admin can run `epochlog access grant %[1]s --log %[3]s --rights %[4]s`",
+		c.Name, problem, logName, suggested)
 }

@@ -73,7 +73,9 @@ func filterMetrics(gatherer prometheus.Gatherer, caller access.Caller) prometheu
 	return prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
 		families, err := gatherer.Gather()
 		for _, family := range families {
-			family.Metric = slices.DeleteFunc(family.Metric, func(metric *dto.Metric) bool { return !caller.CanSee(getMetricLogName(metric)) })
+			family.Metric = slices.DeleteFunc(family.Metric, func(metric *dto.Metric) bool {
+				return !caller.CanSee(getMetricLogName(metric))
+			})
 		}
 		return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool { return len(family.Metric) == 0 }), err
 	})

@@ -28,7 +28,8 @@ func (a *clusterAPI) listCommonRoutes(probes []probe, gatherer prometheus.Gather
 			}
 			defer scrapes.Release(1)
 			renewWriteDeadline(writer)
-			promhttp.HandlerFor(filterMetrics(gatherer, getCaller(request)), promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
+			visible := filterMetrics(gatherer, getCaller(request))
+			promhttp.HandlerFor(visible, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
 			return nil
 		}},
 		{http.MethodGet, "/openapi.yaml", pki.RoleMonitor, func(writer http.ResponseWriter, _ *http.Request) error {

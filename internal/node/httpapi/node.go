@@ -124,7 +124,8 @@ func listNodeRoutes(host Host[Node], process *config.Process) []route {
 		entry.handle = api.referToWitnesses
 		routes = append(routes, entry)
 	}
-	return slices.Concat(routes, api.cluster.listRoutes(), api.cluster.listCommonRoutes(listNodeProbes(host), metrics.NewNodeRegistry(defaultNode)))
+	return slices.Concat(routes, api.cluster.listRoutes(),
+		api.cluster.listCommonRoutes(listNodeProbes(host), metrics.NewNodeRegistry(defaultNode)))
 }
 
 // withReplica adapts a handler that needs this node's replica of the log.

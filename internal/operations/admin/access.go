@@ -164,7 +164,7 @@ func assessGrants(status *Status, epoch ids.Epoch) Progress {
 		}
 	}
 	if len(silent) > 0 {
-		return newDone("the grants are in force on every process but %s, which gave no answer and will learn of them later", formatNames(silent))
+		return newDone("the grants are in force, except on %s, which did not answer and will learn of them later", formatNames(silent))
 	}
 	return newDone("the grants are in force on every process")
 }

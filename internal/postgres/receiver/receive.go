@@ -94,13 +94,18 @@ func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptio
 	}
 	sink := logClient.NewReceiverReporter()
 	defer sink.Close()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	var reporting sync.WaitGroup
 	defer reporting.Wait()
-	defer cancel()
+	defer cancel(nil)
 	r := &receiver{options: options, log: logview.RemoteLog{Client: logClient}, reports: newReporter(sink), stallTimeout: logStallTimeout, isAsyncAccepted: options.AsyncTimeout == 0}
+	r.reports.handleRefusal = cancel
 	reporting.Go(func() { r.reports.reportPeriodically(ctx) })
-	return r.run(ctx, options.DSN)
+	err := r.run(ctx, options.DSN)
+	if cause := context.Cause(ctx); errors.Is(cause, client.ErrForbidden) {
+		return cause
+	}
+	return err
 }
 
 // run returns nil when ctx ends, and otherwise a failure that no retry can change.

@@ -2,12 +2,15 @@ package receiver
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
@@ -27,6 +30,8 @@ type reporter struct {
 	serverLSN, savedLSN atomic.Uint64
 	// outage's hosts are reported as RefusingHosts, so that a fence waits until the log has stored their exceptions.
 	outage outageChecks
+	// handleRefusal is called if the primary refuses the certificate. A spare or a fenced receiver appends nothing that would show that.
+	handleRefusal func(error)
 
 	mutex  sync.Mutex
 	status wire.ReceiverStatus
@@ -55,7 +60,10 @@ func (r *reporter) recordKeepalive() {
 }
 
 func newReporter(sink logview.ReportSink) *reporter {
-	return &reporter{sink: sink, changes: make(chan struct{}, 1), checkRequests: make(chan struct{}, 1), status: wire.ReceiverStatus{State: wire.ReceiverDetached}}
+	return &reporter{
+		sink: sink, changes: make(chan struct{}, 1), checkRequests: make(chan struct{}, 1), handleRefusal: func(error) {},
+		status: wire.ReceiverStatus{State: wire.ReceiverDetached},
+	}
 }
 
 // updateStatus reports the result of edit at once, if that differs.
@@ -95,6 +103,9 @@ func (r *reporter) sendReport(ctx context.Context) (hasOtherReceiver bool) {
 	}
 	// The receiver logs a log that it cannot reach, and `status` shows a report that is missing.
 	other, err := r.sink.ReportReceiver(ctx, status)
+	if _, isWrongServer := errors.AsType[*pki.WrongServerError](err); errors.Is(err, client.ErrForbidden) && !isWrongServer {
+		r.handleRefusal(err)
+	}
 	if err != nil {
 		return false
 	}

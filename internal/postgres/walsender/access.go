@@ -24,7 +24,8 @@ func (s *server) checkAccess(ctx context.Context, status *admin.Status, peer *pk
 	return nil, nil
 }
 
-// awaitRefusal repeats checkAccess, which has passed under checked, after each change of the cluster's record. It returns nil when ctx ends.
+// awaitRefusal repeats checkAccess, which has passed under checked, after each change of the cluster's record.
+// It returns nil when ctx ends.
 func (s *server) awaitRefusal(ctx context.Context, checked *admin.Status, peer *pki.Identity) error {
 	for {
 		current := s.monitor.getView()

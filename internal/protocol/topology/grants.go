@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// MaxGrants bounds Grants.Count. It allows a certificate for each of MaxLogCount logs, and some more.
-	MaxGrants = 12_000
+	// MaxGrantBytes bounds the JSON of Grants, which every process decodes and stores at each change of the cluster's record.
+	// It allows a certificate for each of MaxLogCount logs, with names of 12 characters.
+	MaxGrantBytes = 512 << 10
 	// MaxGrantsPerChange bounds Change.Grants, so that the longest names and patterns fit in one change.
 	MaxGrantsPerChange = 32
 	// maxSummarizedGrants is how many grants the summary of a change spells out.
@@ -76,7 +77,8 @@ func (g Grant) Validate() error {
 		return err
 	}
 	if !grantPattern.MatchString(g.Pattern) || ValidateLogPattern(g.Pattern) != nil {
-		return Refuse("log pattern %.80q is malformed; expected a name, or up to 63 characters with *, ? or [a-z] such as 'lab-*'", g.Pattern)
+		return Refuse("log pattern %.80q is malformed; expected a name, or up to 63 characters with *, ? or [a-z] such as 'lab-*'",
+			g.Pattern)
 	}
 	if g.Rights == 0 {
 		return Refuse("the rights of %s on %s are empty; expected some of %s", g.Name, g.Pattern, AllRights)
@@ -117,12 +119,15 @@ func (g Grants) ListOf(name string) (grants []Grant) {
 	return grants
 }
 
-// Count returns the number of grants, plus that of the names that have none left.
-func (g Grants) Count() (count int) {
-	for _, patterns := range g {
-		count += max(1, len(patterns))
+// countBytes returns at least the length of the JSON of g, in which no character needs an escape.
+func (g Grants) countBytes() (byteCount int) {
+	for name, patterns := range g {
+		byteCount += len(name) + len(`"":{},`)
+		for pattern, rights := range patterns {
+			byteCount += len(pattern) + len(rights.String()) + len(`"":"",`)
+		}
 	}
-	return count
+	return byteCount + len("{}")
 }
 
 // editGrants calls edit for each element of change.Grants, with a private copy of that name's patterns.
@@ -147,8 +152,9 @@ func editGrants(c *View, change Change, edit func(current Grants, grant Grant) (
 	if !hasChanged {
 		return ErrAlreadyDone
 	}
-	if count := next.Count(); count > MaxGrants {
-		return Refuse("the cluster would have %d grants, and the limit is %d; replace several grants of a name with one pattern", count, MaxGrants)
+	if byteCount := next.countBytes(); byteCount > MaxGrantBytes {
+		return Refuse("the grants would take %d bytes, and the limit is %d; replace several grants of a name with one pattern",
+			byteCount, MaxGrantBytes)
 	}
 	c.Grants = next
 	return nil
@@ -169,7 +175,8 @@ func grantAccess(c *View, change Change) error {
 func revokeAccess(c *View, change Change) error {
 	return editGrants(c, change, func(current Grants, revoked Grant) (map[string]Rights, error) {
 		if _, isListed := current[revoked.Name]; !isListed && !MatchLogPattern(revoked.Pattern, DefaultLogName) {
-			return nil, Refuse("%s has never had a grant, so it reaches only `default`; check the name in `epochlog access list`", revoked.Name)
+			return nil, Refuse("%s has never had a grant, so it reaches only `default`; check the name in `epochlog access list`",
+				revoked.Name)
 		}
 		patterns := map[string]Rights{}
 		for _, grant := range current.ListOf(revoked.Name) {
@@ -178,7 +185,7 @@ func revokeAccess(c *View, change Change) error {
 			case includesPattern(revoked.Pattern, grant.Pattern):
 				grant.Rights &^= revoked.Rights
 			case mayOverlap(revoked.Pattern, grant.Pattern): // To succeed would say that the access has ended.
-				return nil, Refuse("%s would keep %s on logs that match %s through its grant on %s; revoke that one, and grant the logs that it keeps",
+				return nil, Refuse("%s would keep %s on %s through its grant on %s; revoke that one, then grant the logs that remain",
 					revoked.Name, grant.Rights&revoked.Rights, revoked.Pattern, grant.Pattern)
 			}
 			if grant.Rights != 0 {
@@ -201,7 +208,8 @@ func splitPattern(pattern string) (prefix, rest string) {
 func includesPattern(outer, inner string) bool {
 	outerPrefix, outerRest := splitPattern(outer)
 	innerPrefix, innerRest := splitPattern(inner)
-	return outer == inner || innerRest == "" && MatchLogPattern(outer, inner) || outerRest == "*" && strings.HasPrefix(innerPrefix, outerPrefix)
+	return outer == inner || innerRest == "" && MatchLogPattern(outer, inner) ||
+		outerRest == "*" && strings.HasPrefix(innerPrefix, outerPrefix)
 }
 
 // mayOverlap is false only if no name matches both patterns.

@@ -33,7 +33,8 @@ func TestRevocationOfAccessRemovesTheRightOrIsRefused(t *testing.T) {
 					expected &^= RightRead
 				}
 				if actual := view.Grants.FindRights("team", name); actual != expected {
-					t.Errorf("after revoking read on %s from a grant on %s, %s has %q, expected %q", revoked, granted, name, actual, expected)
+					t.Errorf("after revoking read on %s from a grant on %s, %s has %q, expected %q",
+						revoked, granted, name, actual, expected)
 				}
 			}
 			if before["team"][granted] != RightRead|RightAppend {
@@ -60,14 +61,22 @@ func TestNameWithoutGrantsKeepsNoAccessThroughEncoding(t *testing.T) {
 
 func TestLimitOfGrantsRefusesAGrantButNoRevocation(t *testing.T) {
 	view := newGrantView(Grants{})
-	for index := range MaxGrants {
-		view.Grants[fmt.Sprint("team-", index)] = map[string]Rights{"lab-a": RightRead}
+	newGrant := func(index int) Grant {
+		return Grant{fmt.Sprint("clinic-", index), fmt.Sprint("clinic-", index), RightRead | RightAppend}
 	}
-	err := grantAccess(view, Change{Grants: []Grant{{"team-0", "ward", RightRead}}})
-	if err == nil || !strings.Contains(err.Error(), "the limit is") {
-		t.Errorf("a grant past the limit returned %v, expected a refusal", err)
+	var err error
+	for index := 0; err == nil; index += MaxGrantsPerChange {
+		var change Change
+		for offset := range MaxGrantsPerChange {
+			change.Grants = append(change.Grants, newGrant(index+offset))
+		}
+		err = grantAccess(view, change)
 	}
-	if err := revokeAccess(view, Change{Grants: []Grant{{"team-0", "*", AllRights}}}); err != nil {
+	data, _ := json.Marshal(view.Grants)
+	if !strings.Contains(err.Error(), "the limit is") || len(view.Grants) < MaxLogCount || len(data) > MaxGrantBytes {
+		t.Errorf("%d grants of %d bytes were followed by %v, expected the limit after %d", len(view.Grants), len(data), err, MaxLogCount)
+	}
+	if err := revokeAccess(view, Change{Grants: []Grant{newGrant(0)}}); err != nil {
 		t.Errorf("a revocation at the limit returned %v", err)
 	}
 }
