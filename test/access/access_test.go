@@ -188,3 +188,29 @@ func TestClusterWorksWithAGrantForEachOfManyLogs(t *testing.T) {
 	operator.expectSuccess("access revoke lab")
 	lab.expectFailure("append --log lab-a", "on log lab-a")
 }
+
+func TestRevokedGrantStaysRevokedWhenTheWitnessesLoseItsEpoch(t *testing.T) {
+	cluster := startCluster(t)
+	operator, lab := openAdmin(t, cluster), newUser(t, cluster, pki.RoleWriter, "lab")
+	operator.expectSuccess("access grant lab --log lab-a --rights read,append,trim")
+	witnesses := []string{"witness-1", "witness-2", "witness-3"}
+	cluster.Must(cluster.Kill(witnesses...))
+	cluster.Must(cluster.SaveImage(witnesses...))
+	cluster.Must(cluster.Start(witnesses...))
+	cluster.AwaitHealthy()
+	operator.expectSuccess("access revoke lab", "in force on every process")
+
+	cluster.Must(cluster.Kill(witnesses...))
+	cluster.Must(cluster.RestoreImage(witnesses...))
+	cluster.Must(cluster.Start(witnesses...))
+	lab.expectFailure("append --log lab-a", "on log lab-a")
+	clustertest.WaitUntil(t, func() error {
+		result := operator.run("failover --trust-disks --yes")
+		if _, body := operator.sendRequest(http.MethodGet, "witness-1", "/v1/access"); !strings.Contains(body, `"without_access":["lab"]`) {
+			return fmt.Errorf("the witness has the grants %s after %v", body, result)
+		}
+		return nil
+	})
+	lab.expectFailure("trim 1 --log lab-a", "on log lab-a")
+	require.Equal(t, "records", cluster.MustRun("", "read", "--log", "lab-a"), "lab-a\n")
+}
