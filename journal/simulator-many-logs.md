@@ -1,0 +1,57 @@
+# Simulating many logs
+
+## Problem
+
+Every check followed one log, through fields of the simulated host and disk. A second log existed only to share the journal, and was not replicated.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where does a log's state live? | `logSimulation`, with a `replica` for each host and a `diskLog` for each disk. `default` is one of them. The split left the step counts of 130 seeds unchanged. | A default replica embedded in the host: a check could have read the wrong log and still compiled. |
+| How does the oracle learn of epochs? | The witness reports each transition, also those that it replays at a start. | Reading histories after a step: a deletion leaves none, and they do not order two logs. |
+| Which log does an action aim at? | One drawn from the action's own seed, in a stream of its own. So plans with one log are as before. | Naming the log in the plan: IDs depend on the run. |
+| When may a disk be lost? | If the fault model allows it for every log that it has held. A flipped bit asks only its own log. | |
+| What proves a tombstone? | An epoch without the host since that disk last stored any of the log. | The newest epoch: a node that was added again may rightly delete its earlier replica. |
+
+## Planted errors
+
+Each was run against the scenarios of logs and 30 random seeds.
+
+| Error | Scenario | Seeds |
+|---|---|---|
+| An append omits its log's ID | fails | isolation |
+| The archive uses the keys of `default` | archive | archive |
+| A new log's ID follows from its name | fails | missed: the witnesses refuse the creation |
+| A halted replica is deleted | deletion | deletion |
+| A tombstone is acknowledged without a deletion | progress | progress |
+| A stored replica starts as confirmed | non-members | non-members |
+| A node that is no member of the log may attach | missed | authority |
+| A node leaves while a log has it | non-members | non-members |
+| Any replica's halt ends the process | no halt | no halt |
+| A surplus replica stays | fails | progress |
+| A missing replica is not added | missed | progress |
+| A cluster epoch ends a proposal | invariant | missed |
+| A reopened replica keeps its incarnation | epochs | epochs |
+| The survey omits other logs | fails | missed: no seed loses an epoch |
+| The first term ignores disk IDs | invariant | missed |
+| Digests never differ | fails | progress |
+| A log that the witnesses call unknown is deleted | missed | missed |
+
+The last is not reached: witnesses that lack a log of which a node has an epoch halt, and give no verdict.
+
+Two scenarios first passed with their error. One ended the proposal while its candidate still looked best, so the primary proposed it again.
+In the other, the failover came before the replica was open again.
+
+## What the sweeps found
+
+Five faults of the product, none of which lost a record: [the archive's identity](bugs/bug-logs-share-archive-identity.md), [leftover files](bugs/bug-interrupted-creation-leaves-files.md),
+[a false refusal](bugs/bug-created-log-reported-as-refused.md), [a needless failover](bugs/bug-failed-creation-deposes-primary.md) and [a wrong reason for a wait](bugs/bug-blocked-removal-looks-like-progress.md).
+
+These failures were the simulator's own:
+
+- A destroyed node counted as an intact disk of a log that was created later.
+- A creation may take the policy of any epoch of `default` during its request.
+- A creation can name disks that are lost before it commits. If that is all of them, the empty log needs `--allow-data-loss`, since the witnesses cannot tell that from a loss.
+- The loss of the store's documents spares a log without segments, as it did with one log. Such a log cannot tell its store from a wrong one, and waits. Trusting another log's objects would hide two swapped mounts.
+- An override of the witnesses forces a new term in each log, which resets the holds as any override does.
