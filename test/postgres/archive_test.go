@@ -45,6 +45,14 @@ func TestPostgresRestoresANamedLogFromTheArchive(t *testing.T) {
 	f.grantAccess(f.getPath("archive"))
 
 	f.expectRestoreFailure(3, "no segment yet of log default", "orders-backup", "restored", "--archive", url, "--allow-stale")
+	topologyPath := filepath.Join(t.TempDir(), "topology.toml")
+	require.NoError(t, os.WriteFile(topologyPath, []byte(`policy = { history_bytes = "1MiB", sync_standbys = 0 }
+nodes = [{ name = "node", site = "main", address = "127.0.0.1:1" }]
+witnesses = [{ name = "witness", site = "main", address = "127.0.0.1:2" }]`), 0o600))
+	initialized := clustertest.RunBinary(t, t.TempDir(), "", "init", topologyPath, "--from-archive", url)
+	if initialized.Status != 0 || !strings.Contains(initialized.Stdout, " postgres ") {
+		t.Fatalf("init gave %v, expected a restored log of kind postgres", initialized)
+	}
 	for name, flag := range map[string]string{"by-name": "--log=orders", "by-id": fmt.Sprint("--archive-log-id=", saved.Configuration.Log)} {
 		restored, _ := f.restoreBackup("orders-backup", name, "--archive", url, "--allow-stale", flag)
 		restored.expectValue("SELECT max(id) FROM commits", "1")

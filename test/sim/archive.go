@@ -352,6 +352,9 @@ func (s *logSimulation) findUnfinishedArchiveWork() string {
 	if snapshot.Last.End.Offset != t.getSavedOffset() || snapshot.Branch.Terms.LastTerm() != t.getTip().Term {
 		return "the archive ends at " + path.Base(snapshot.Last.Key)
 	}
+	if entry := snapshot.Entry; entry.Name != s.getNewest().GetName() || entry.IsDeleted {
+		return "the catalog has " + entry.FormatLog()
+	}
 	claim, err := snapshot.ReadClaim(ctx)
 	readable, _, listError := snapshot.ListRanges(ctx)
 	if err := errors.Join(err, listError); err != nil {

@@ -48,11 +48,12 @@ func archiveHourlyLog(t *testing.T, store archive.Store, configuration *topology
 	task := &archive.Task{
 		Branch: archive.Branch{Terms: log.GetState().Terms, Kind: topology.LogKindRecords}, Saved: log.GetState().End.Position,
 		NodeTrimOffset: 3, AuditInterval: time.Second, ReadClock: time.Now,
+		Description: archive.Describe(configuration), Epoch: configuration.Epoch,
 	}
 	for uploader := archive.NewUploader(nil); uploader.HasWork(log, task); {
 		require.NoError(t, uploader.Advance(t.Context(), created, log, task))
 	}
-	snapshot, err := archive.ReadSnapshot(t.Context(), store, archive.Selector{})
+	snapshot, err := archive.ReadSnapshot(t.Context(), store, archive.Selector{ID: configuration.Log})
 	require.NoError(t, err)
 	return snapshot
 }
@@ -102,4 +103,29 @@ func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
 	limit, err := snapshot.FindAgeLimit(t.Context(), time.Unix(0, 0).Add(5*time.Hour), 150*time.Minute)
 	require.NoError(t, err)
 	require.Equal(t, "that end if the last records are in the future", limit.Offset, 2)
+}
+
+func TestTwoLogsWithOneNameAreRestoredOnlyAfterAChoice(t *testing.T) {
+	url := "file://" + t.TempDir()
+	store, err := archive.OpenStore(url, archive.StoreOptions{})
+	require.NoError(t, err)
+	for _, log := range []ids.LogID{7, 8} {
+		archiveHourlyLog(t, store, &topology.Configuration{Cluster: "lost", Log: log, Name: "orders", Epoch: 3, Policy: loadSample(t).Policy})
+	}
+	selection := LogSelection{URLs: []string{url}}
+	_, _, err = SelectLogs(t.Context(), selection)
+	require.ErrorContains(t, err, "two logs have one name")
+	selection.ExcludedLogs = []ids.LogID{9}
+	_, _, err = SelectLogs(t.Context(), selection)
+	require.ErrorContains(t, err, "no log with the excluded ID 9")
+
+	selection.ExcludedLogs = []ids.LogID{7}
+	logs, warnings, err := SelectLogs(t.Context(), selection)
+	require.NoError(t, err)
+	require.Equal(t, "warnings", warnings, []string{"the log default has no archive there, so it starts empty"})
+	restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil, logs)
+	require.NoError(t, err)
+	require.Equal(t, "count of restored logs", len(restored.Logs), 1)
+	first := restored.Logs[0]
+	require.Equal(t, "ID, name, kind and trim", fmt.Sprintln(first.Log, first.Name, first.LogKind, first.TrimOffset), "8 orders records 3\n")
 }

@@ -61,7 +61,10 @@ func ReadSnapshot(ctx context.Context, store Store, selector Selector) (*Snapsho
 	if selector.Name != "" && s.Entry.Name != "" && selector.Name != s.Entry.Name {
 		return nil, fmt.Errorf("the log with ID %d is named %s, not %s", log, s.Entry.Name, selector.Name)
 	}
-	return s, s.checkHasSegment()
+	if err := s.checkHasSegment(); err != nil {
+		return nil, fmt.Errorf("%w; 'epochlog archive list URL' names the logs there", err)
+	}
+	return s, nil
 }
 
 var errNoSegment = errors.New("has archived no segment")
