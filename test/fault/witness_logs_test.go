@@ -35,8 +35,13 @@ func TestEmptyWitnessesGetBackEveryLogAndBothThatHadOneName(t *testing.T) {
 	c.DeleteLogs("deleted")
 	earlierID := createLogWithRecord(c, "orders", "east=2", "earlier").GetStatus().LogID
 	createLogWithRecord(c, "remote", "east=2", "remote")
-	c.Must(c.Kill("east"))
+	// A deletion needs a member of the commit set, so only old disks let every replica miss it.
+	c.Must(c.Pause("east"))
+	c.Must(c.SaveImage("east"))
+	c.Must(c.Resume("east"))
 	c.DeleteLogs("orders")
+	c.Must(c.Kill("east"))
+	c.Must(c.RestoreImage("east"))
 	later := createLogWithRecord(c, "orders", "main=3", "later")
 	term := running.GetStatus().Term
 
