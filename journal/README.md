@@ -11,6 +11,7 @@ has the current figures.
 | [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine? |
 | [host-and-replica](host-and-replica.md) | How does a replica run without I/O, under a host? |
 | [disk-id](disk-id.md) | How do the witnesses tell an emptied disk from an intact one? |
+| [overview-of-logs](overview-of-logs.md) | How do status, check and the alerts cover thousands of logs? |
 | [host-store](host-store.md) | How do the logs of a host share a journal, a cache, free space and one committer? |
 | [many-logs-interfaces](many-logs-interfaces.md) | How are the cluster's record, a log's record and a node's metadata kept apart, and what remains for many logs? |
 | [host-state-machine](host-state-machine.md) | Who speaks to the witnesses for a node's logs, and when is a replica created, stopped or deleted? |

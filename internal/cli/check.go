@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +26,7 @@ func newCheckCommand() *cobra.Command {
 		Short: "Grade the cluster's health, with the exit statuses of a monitoring plugin",
 		Long: `Report what 'status' finds, and the risks that have done no harm yet: witness
 placement, expiring certificates, filling disks and an outdated context file.
+It covers every log, unless --log or EPOCHLOG_LOG selects some.
 
 Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
 		Args: cobra.NoArgs,
@@ -81,29 +80,8 @@ func checkCluster(command *cobra.Command, timeout time.Duration, options admin.C
 	defer client.Close()
 	client.ReplyTimeout = timeout
 	options.Context, options.ClientCertificateExpiry = clientContext, credentials.GetIdentity().NotAfter
-	if !isLogPattern(getLogName(command)) {
-		return checkLog(command.Context(), client.ForLog(getLogName(command)), options)
+	if name := getLogName(command); name != "" && !isLogPattern(name) {
+		return client.ForLog(name).CheckLog(command.Context(), options)
 	}
-	logs, err := bindLogs(command, client, []string{getLogName(command)}, false)
-	if err != nil {
-		return admin.CheckReport{}, err
-	}
-	names, reports := make([]string, len(logs)), make([]admin.CheckReport, len(logs))
-	failures := visitLogs(logs, func(index int, log *admin.Client) (err error) {
-		names[index] = log.GetLogName()
-		reports[index], err = checkLog(command.Context(), log, options)
-		return err
-	})
-	if err := errors.Join(slices.DeleteFunc(failures, admin.IsUnknownLog)...); err != nil { // A log that was deleted meanwhile has no findings.
-		return admin.CheckReport{}, err
-	}
-	return admin.MergeCheckReports(names, reports), nil
-}
-
-func checkLog(ctx context.Context, client *admin.Client, options admin.CheckOptions) (admin.CheckReport, error) {
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return admin.CheckReport{}, err
-	}
-	return admin.CheckStatus(status, options), nil
+	return client.CheckLogs(command.Context(), cmp.Or(getLogName(command), "*"), options)
 }

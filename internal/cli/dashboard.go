@@ -16,12 +16,13 @@ func newDashboardCommand() *cobra.Command {
 		Short: "Serve a live, read-only page about the cluster on loopback",
 		Long: `Serve a page with the sites and their nodes, plots of latency, lag and held log,
 and the epoch timeline. It listens on 127.0.0.1 only and runs until interrupted.
+With several logs, it starts with the unhealthy ones, and links to each log.
 
 The link on stdout works once. Whenever a browser uses it, a new one is printed.
 A certificate with the monitor role is enough.`,
 		Args: cobra.NoArgs,
 		RunE: runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
-			return dashboard.Serve(command.Context(), client, port, func(link string) {
+			return dashboard.Serve(command.Context(), dashboard.NewLogs(client), getLogName(command), port, func(link string) {
 				printProgress(command, "Open this link in a browser. It works once:")
 				fmt.Fprintln(command.OutOrStdout(), link)
 			})

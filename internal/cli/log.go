@@ -139,18 +139,12 @@ leaves, and the primary switches over to a new home site. A NAME may be a patter
 		if err != nil {
 			return err
 		}
-		return flags.runChangeOnLogs(command, logs, func(log *admin.Client) (topology.Change, error) {
-			change := topology.Change{Kind: topology.KindSetPlacement, Placement: placement}
-			if !command.Flags().Changed("replicas") {
-				current, err := log.LocateLog(command.Context())
-				if err != nil {
-					return change, err
-				}
-				change.Placement = current.GetPlacement()
-			}
-			change.Placement.HomeSite = homeSite
-			return change, nil
-		})
+		change := topology.Change{Kind: topology.KindSetPlacement, Placement: placement}
+		change.Placement.HomeSite = homeSite
+		if !command.Flags().Changed("replicas") {
+			change.Key = topology.HomeSiteKey
+		}
+		return flags.runChangeOnLogs(command, logs, func(*admin.Client) (topology.Change, error) { return change, nil })
 	})
 	return command
 }

@@ -24,6 +24,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show whether writes are accepted, and every node's role, lag and held log",
 		Long: `Summarize a log and the witnesses. It asks every process directly, so it works
 without a primary or a witness majority; "?" (null in JSON) is unknown.
+If the cluster has several logs and none is selected, it shows the unhealthy logs,
+the totals of each node and the findings of all logs.
 
 BEHIND is the saved log that a node lacks, and LAG bounds how stale its reads are.
 HISTORY says whether it has all that its windows cover, or what it has yet to copy.
@@ -45,13 +47,20 @@ The exit status is 0 whenever a status is shown. For monitoring, use 'check'.`,
 		if watch {
 			return watchStatus(command, client, time.Duration(interval))
 		}
-		status, err := client.GetStatus(command.Context())
+		status, err := fetchStatus(command, client)
 		if err != nil {
 			return err
 		}
 		return printReport(command, status, func(output io.Writer) { writeStatus(output, status) })
 	})
 	return command
+}
+
+func fetchStatus(command *cobra.Command, client *admin.Client) (*admin.Status, error) {
+	if getLogName(command) == "" {
+		return client.GetOverview(command.Context())
+	}
+	return client.GetStatus(command.Context())
 }
 
 func addReplyTimeoutFlag(command *cobra.Command) *units.Duration {
@@ -64,7 +73,7 @@ func watchStatus(command *cobra.Command, client *admin.Client, interval time.Dur
 	const clearScreen = "\x1b[H\x1b[2J"
 	ctx, output := command.Context(), command.OutOrStdout()
 	for ticks := time.Tick(interval); ; {
-		status, err := client.GetStatus(ctx)
+		status, err := fetchStatus(command, client)
 		var frame bytes.Buffer
 		switch {
 		case ctx.Err() != nil:
@@ -93,7 +102,19 @@ func watchStatus(command *cobra.Command, client *admin.Client, interval time.Dur
 	}
 }
 
+func describeEpoch(status *admin.Status) string {
+	epoch := fmt.Sprintf("%d (term %d)", status.Epoch, status.Term)
+	if !status.WitnessMajority {
+		epoch += ", not confirmed by a witness majority"
+	}
+	return epoch
+}
+
 func writeStatus(output io.Writer, status *admin.Status) {
+	if status.Overview != nil {
+		writeOverview(output, status)
+		return
+	}
 	writes := "NOT ACCEPTED: " + status.Reason
 	if status.Writable {
 		writes = fmt.Sprintf("accepted by %s, at %s", status.Primary, admin.FormatRate(*status.WriteBytesPerSecond))
@@ -102,11 +123,7 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	if status.SavedOffset != nil {
 		saved = fmt.Sprint(*status.SavedOffset)
 	}
-	epoch := fmt.Sprintf("%d (term %d)", status.Epoch, status.Term)
-	if !status.WitnessMajority {
-		epoch += ", not confirmed by a witness majority"
-	}
-	summary := [][]string{{"Writes:", writes}, {"Saved offset:", saved}, {"Epoch:", epoch}}
+	summary := [][]string{{"Writes:", writes}, {"Saved offset:", saved}, {"Epoch:", describeEpoch(status)}}
 	if !isDefaultLog(status.Log) {
 		placement := status.Configuration.GetPlacement()
 		summary = slices.Insert(summary, 0, []string{"Log:", fmt.Sprintf("%s (replicas %s, home site %s)", status.Log, placement, placement.HomeSite)})
@@ -128,9 +145,12 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	}
 	fmt.Fprintln(output)
 	writeTable(output, rows)
+	writeWitnessesAndFindings(output, status.Witnesses, status.Findings)
+}
 
-	rows = [][]string{{"WITNESS", "SITE", "STATE", "EPOCH"}}
-	for _, witness := range status.Witnesses {
+func writeWitnessesAndFindings(output io.Writer, witnesses []admin.WitnessStatus, findings []admin.Finding) {
+	rows := [][]string{{"WITNESS", "SITE", "STATE", "EPOCH"}}
+	for _, witness := range witnesses {
 		epoch := "?"
 		if witness.Epoch != nil {
 			epoch = fmt.Sprint(*witness.Epoch)
@@ -140,9 +160,9 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	fmt.Fprintln(output)
 	writeTable(output, rows)
 
-	if len(status.Findings) > 0 {
+	if len(findings) > 0 {
 		fmt.Fprintln(output)
-		writeFindings(output, status.Findings)
+		writeFindings(output, findings)
 	}
 }
 

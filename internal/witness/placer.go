@@ -70,6 +70,16 @@ func (s *Server) NewPlanner() *placement.Planner {
 	return queryCore(s, s.core.capturePlanner)()
 }
 
+// PlanLog is NewPlanner().PlanLog at a cost that does not grow with the number of logs.
+func (s *Server) PlanLog(configuration *topology.Configuration) placement.Step {
+	return queryCore(s, func() placement.Step {
+		if s.core.replica == nil {
+			return placement.Step{}
+		}
+		return s.core.newPlanner().PlanLog(configuration)
+	})
+}
+
 // capturePlanner returns a function that does the slower part of Server.NewPlanner, and may run on any goroutine.
 func (c *Core) capturePlanner() func() *placement.Planner {
 	if c.replica == nil {

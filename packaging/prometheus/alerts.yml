@@ -204,3 +204,45 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An override gave up archived log; take a base backup"
+
+  # The rules above concern the processes and the log "default". These concern all other logs.
+  - name: epochlog-logs
+    rules:
+      # Dropping the instance label keeps a pending alert across a failover.
+      - alert: EpochlogLogCritical
+        expr: group by (job, log, problem, member) (epochlog_log_problem{severity="critical"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The log {{ $labels.log }} has the problem {{ $labels.problem }}; run epochlog check --log {{ $labels.log }}"
+      # A node that is down is one alert, EpochlogStandbyDisconnected, and not one for each of its logs.
+      - alert: EpochlogLogWarning
+        expr: |
+          group by (job, log, problem, member) (
+            epochlog_log_problem{severity="warning"} unless (
+              epochlog_log_problem{problem="standby_disconnected"} and on (job, member) max by (job, member) (epochlog_standby_connected) == 0
+            )
+          )
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log {{ $labels.log }} has the problem {{ $labels.problem }}; run epochlog check --log {{ $labels.log }}"
+      - alert: EpochlogLogProblemsOmitted
+        expr: sum by (job, problem, severity) (epochlog_log_problems_omitted) > 0
+        for: 5m
+        annotations:
+          summary: "{{ $value }} further cases of {{ $labels.problem }} have no alert of their own; epochlog check --json names the logs"
+      - alert: EpochlogLogPrimaryChanged
+        expr: count by (job) (max by (job, log) (epochlog_log_term) > max by (job, log) (epochlog_log_term offset 10m))
+        labels: {severity: info}
+        annotations:
+          summary: "At least {{ $value }} logs have a new primary; epochlog history --log NAME says why"
+      - record: member:epochlog_logs_held_bytes:sum
+        expr: sum by (job, member) (epochlog_logs_held_bytes)
+      - alert: EpochlogLogsRetentionLeak
+        expr: member:epochlog_logs_held_bytes:sum > 1024 ^ 3 and deriv(member:epochlog_logs_held_bytes:sum[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The logs other than default hold {{ $value | humanize1024 }}B for {{ $labels.member }}, and the hold grows"
+          action: "Restore it, or if it has left for good: epochlog standby remove {{ $labels.member }}"

@@ -361,3 +361,54 @@ tests:
           - exp_labels: {job: epochlog, instance: east-1, severity: warning}
             exp_annotations:
               summary: "A write to the disk of east-1 does not complete"
+
+  - name: other logs alert by name, also across a failover; a node that is down does not alert for each of its logs
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_log_problem{job="epochlog",instance="main-1",log="ward",problem="database_detached",severity="critical"}', values: 1x4 stale}
+      - {series: 'epochlog_log_problem{job="epochlog",instance="main-2",log="ward",problem="database_detached",severity="critical"}', values: _x5 1x3 stale}
+      - {series: 'epochlog_log_problem{job="epochlog",instance="main-1",log="lab",member="east-1",problem="standby_disconnected",severity="warning"}', values: 1x20}
+      - {series: 'epochlog_log_problem{job="epochlog",instance="main-1",log="lab",member="east-2",problem="standby_disconnected",severity="warning"}', values: 1x20}
+      - {series: 'epochlog_standby_connected{job="epochlog",instance="main-1",member="east-1"}', values: 0x20}
+      - {series: 'epochlog_standby_connected{job="epochlog",instance="main-1",member="east-2"}', values: 1x20}
+      - {series: 'epochlog_log_problems_omitted{job="epochlog",instance="main-1",problem="not_writable",severity="critical"}', values: 7x20}
+      - {series: 'epochlog_log_problems_omitted{job="epochlog",instance="main-1",problem="damaged",severity="critical"}', values: 0x20}
+      - {series: 'epochlog_log_term{job="epochlog",instance="main-1",log="ward"}', values: 1x4 stale}
+      - {series: 'epochlog_log_term{job="epochlog",instance="main-2",log="ward"}', values: _x5 2x15}
+      - {series: 'epochlog_logs_held_bytes{job="epochlog",instance="main-1",member="east-1"}', values: 0+536870912x20}
+      - {series: 'epochlog_logs_held_bytes{job="epochlog",instance="main-2",member="east-1"}', values: 0+536870912x20}
+      - {series: 'epochlog_logs_held_bytes{job="epochlog",instance="main-1",member="east-2"}', values: 5000+10x20}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: EpochlogLogCritical
+        exp_alerts:
+          - exp_labels: {job: epochlog, log: ward, problem: database_detached, severity: critical}
+            exp_annotations:
+              summary: "The log ward has the problem database_detached; run epochlog check --log ward"
+      - {eval_time: 12m, alertname: EpochlogLogCritical}
+      - eval_time: 6m
+        alertname: EpochlogLogWarning
+        exp_alerts:
+          - exp_labels: {job: epochlog, log: lab, member: east-2, problem: standby_disconnected, severity: warning}
+            exp_annotations:
+              summary: "The log lab has the problem standby_disconnected; run epochlog check --log lab"
+      - eval_time: 6m
+        alertname: EpochlogLogProblemsOmitted
+        exp_alerts:
+          - exp_labels: {job: epochlog, problem: not_writable, severity: critical}
+            exp_annotations:
+              summary: "7 further cases of not_writable have no alert of their own; epochlog check --json names the logs"
+      - eval_time: 11m
+        alertname: EpochlogLogPrimaryChanged
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: info}
+            exp_annotations:
+              summary: "At least 1 logs have a new primary; epochlog history --log NAME says why"
+      - {eval_time: 19m, alertname: EpochlogLogPrimaryChanged}
+      - eval_time: 20m
+        alertname: EpochlogLogsRetentionLeak
+        exp_alerts:
+          - exp_labels: {job: epochlog, member: east-1, severity: warning}
+            exp_annotations:
+              summary: "The logs other than default hold 20GiB for east-1, and the hold grows"
+              action: "Restore it, or if it has left for good: epochlog standby remove east-1"

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -40,10 +41,19 @@ func TestMetrics(t *testing.T) {
 		require.NoError(t, err)
 		cluster.Run("", "postgres", "attach", "--host", database, "--timeout", "1ms")
 		defer cluster.MustRun("", "postgres", "detach", "--yes")
+		// Others need a log with a problem, whose primary is that of `default`.
+		cluster.CreateLogs("orders", "--replicas", "all")
+		cluster.MustRun("", "switchover", "--log", "orders", "--to", "main-1", "--yes", "--wait")
+		cluster.Run("", "postgres", "attach", "--log", "orders", "--host", database, "--timeout", "1ms")
+		defer cluster.DeleteLogs("orders")
+		defer cluster.MustRun("", "postgres", "detach", "--log", "orders", "--yes")
 		var reference string
 		clustertest.WaitUntil(t, func() error {
 			if !strings.Contains(scrape("main-1"), "postgres") || !strings.Contains(scrape("main-2"), "postgres") {
 				return errors.New("the nodes have not adopted the database")
+			}
+			if !strings.Contains(scrape("main-1"), `problem="database_detached",severity="critical"} 1`) {
+				return errors.New("the primary has not adopted the database of the log orders")
 			}
 			reference = formatReference(t, scrape("main-1"), scrape("main-2"), scrape("witness-1"))
 			return nil
@@ -96,6 +106,11 @@ func formatReference(t *testing.T, primary, standby, witness string) string {
 	}
 	families, onStandby, onWitness := parseFamilies(primary), parseFamilies(standby), parseFamilies(witness)
 	maps.Copy(families, onWitness)
+	// Which processes have these depends on who leads the witnesses, and on who sees a problem.
+	sources := map[string]string{}
+	for _, name := range []string{"epochlog_log_problem", "epochlog_log_problems", "epochlog_log_problems_omitted", "epochlog_logs"} {
+		sources[name] = "data nodes, the witnesses' leader"
+	}
 	table := "| Metric | Type | Labels | Exported by | Meaning |\n|---|---|---|---|---|\n"
 	for _, name := range slices.Sorted(maps.Keys(families)) {
 		family := families[name]
@@ -106,7 +121,8 @@ func formatReference(t *testing.T, primary, standby, witness string) string {
 		source := map[[2]bool]string{
 			{true, true}: "all", {true, false}: "data nodes", {false, true}: "witnesses", {false, false}: "primary",
 		}[[2]bool{onStandby[name] != nil, onWitness[name] != nil}]
-		table += fmt.Sprintf("| `%s` | %s | %s | %s | %s |\n", name, strings.ToLower(family.GetType().String()), strings.Join(labels, ", "), source, family.GetHelp())
+		table += fmt.Sprintf("| `%s` | %s | %s | %s | %s |\n",
+			name, strings.ToLower(family.GetType().String()), strings.Join(labels, ", "), cmp.Or(sources[name], source), family.GetHelp())
 	}
 	return table
 }

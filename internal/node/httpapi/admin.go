@@ -27,7 +27,7 @@ type logSource interface {
 	findConfiguration(ctx context.Context, selector logSelector, isLinearizable bool) (*topology.View, error)
 	// describeSelf and describeLogs fill in the parts of a report that depend on the kind of process.
 	describeSelf(context.Context, logSelector, *admin.ProcessStatus)
-	describeLogs(pattern string, report *admin.ProcessLogs)
+	describeLogs(context.Context, logsRequest, *admin.ProcessLogs)
 }
 
 // clusterAPI serves the administration routes that every process has.
@@ -121,21 +121,20 @@ func (a *clusterAPI) handleGetProcess(selector logSelector, writer http.Response
 	return writeJSON(writer, status)
 }
 
-func (a *clusterAPI) collectStatus(ctx context.Context, selector logSelector) (*admin.Status, error) {
-	status, err := a.bindClient(selector).GetStatus(ctx)
-	if err != nil {
-		return nil, convertLookupError(err)
-	}
-	return status, nil
-}
+// concernsAllLogs reports whether the path of request names no log.
+func concernsAllLogs(request *http.Request) bool { return request.PathValue("log") == "" }
 
 func (a *clusterAPI) handleGetStatus(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
 	if query := newQuery(request); query.err != nil {
 		return query.err
 	}
-	status, err := a.collectStatus(request.Context(), selector)
+	getStatus := (*admin.Client).GetStatus
+	if concernsAllLogs(request) {
+		getStatus = (*admin.Client).GetOverview
+	}
+	status, err := getStatus(a.bindClient(selector), request.Context())
 	if err != nil {
-		return err
+		return convertLookupError(err)
 	}
 	status.Configuration = filterConfiguration(request, status.Configuration)
 	return writeJSON(writer, status)
@@ -151,11 +150,17 @@ func (a *clusterAPI) handleCheck(selector logSelector, writer http.ResponseWrite
 	if query.err != nil {
 		return query.err
 	}
-	status, err := a.collectStatus(request.Context(), selector)
-	if err != nil {
-		return err
+	var report admin.CheckReport
+	var err error
+	if concernsAllLogs(request) {
+		report, err = a.bindClient(selector).CheckLogs(request.Context(), "*", options)
+	} else {
+		report, err = a.bindClient(selector).CheckLog(request.Context(), options)
 	}
-	return writeJSON(writer, admin.CheckStatus(status, options))
+	if err != nil {
+		return convertLookupError(err)
+	}
+	return writeJSON(writer, report)
 }
 
 func (a *clusterAPI) handleGetConfiguration(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
@@ -177,9 +182,8 @@ func (a *clusterAPI) handleGetConfiguration(selector logSelector, writer http.Re
 	}
 }
 
-// parseLogPattern returns the parameter "pattern", which is the request's only one.
-func parseLogPattern(request *http.Request) (string, error) {
-	query := newQuery(request, "pattern")
+// parseLogPattern returns the parameter "pattern", and the first error of query.
+func parseLogPattern(query *query) (string, error) {
 	if !query.has("pattern") {
 		return "*", query.err
 	}
@@ -193,7 +197,9 @@ func (a *clusterAPI) handleGetProcessLogs(writer http.ResponseWriter, request *h
 	if err := a.refuseNonMember(getIdentity(request)); err != nil {
 		return err
 	}
-	pattern, err := parseLogPattern(request)
+	query := newQuery(request, "pattern", "detail", "configurations")
+	hasDetail, hasConfigurations := query.getBool("detail"), query.getBool("configurations")
+	pattern, err := parseLogPattern(query)
 	if err != nil {
 		return err
 	}
@@ -202,14 +208,14 @@ func (a *clusterAPI) handleGetProcessLogs(writer http.ResponseWriter, request *h
 	sender := responseSender{writer}
 	_ = sender.Send(nil) // A failure to write cannot be reported.
 	report := &admin.ProcessLogs{Name: a.name, Logs: []admin.LogReport{}}
-	a.logs.describeLogs(pattern, report)
+	a.logs.describeLogs(request.Context(), logsRequest{pattern, hasDetail, hasConfigurations}, report)
 	report.OmitHiddenLogs(request.Context())
 	_ = sender.Send(encodeLine(report))
 	return nil
 }
 
 func (a *clusterAPI) handleListLogs(writer http.ResponseWriter, request *http.Request) error {
-	pattern, err := parseLogPattern(request)
+	pattern, err := parseLogPattern(newQuery(request, "pattern"))
 	if err != nil {
 		return err
 	}

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -23,9 +21,6 @@ import (
 // confirmationTimeout leaves a primary that cannot confirm its term time to say
 // so within admin.DefaultReplyTimeout.
 const confirmationTimeout = 500 * time.Millisecond
-
-// maxConcurrentStatuses is how many replicas one round of the committer describes. One in each round would take seconds on a busy node.
-const maxConcurrentStatuses = 256
 
 // sumLogEnds grows whenever a log on this node's disk does.
 func (a *hostAPI) sumLogEnds() (sum ids.Position) {
@@ -52,35 +47,22 @@ func (a *hostAPI) describeSelf(ctx context.Context, selector logSelector, status
 		return
 	}
 	status.Node, status.Receivers = new(node.GetStatus()), node.ListReceivers()
-	if status.Node.Primary == nil || !status.Node.Primary.SavedKnown {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	bounds, err := node.GetBounds(ctx)
-	if err == nil {
-		status.Bounds = &bounds
-	}
-	status.Node = new(node.GetStatus()) // It may have been deposed while it waited.
+	status.Bounds = confirmTerm(ctx, node, status.Node, confirmationTimeout)
 }
 
-func (a *hostAPI) describeLogs(pattern string, report *admin.ProcessLogs) {
-	report.Failures = a.host.ListFailedReplicas()
-	nodes := slices.DeleteFunc(a.host.ListReplicas(), func(node Node) bool {
-		configuration := node.GetConfiguration()
-		return configuration == nil || !topology.MatchLogPattern(pattern, configuration.GetName())
-	})
-	report.Logs = make([]admin.LogReport, len(nodes))
-	var queries errgroup.Group
-	queries.SetLimit(maxConcurrentStatuses)
-	for index, node := range nodes {
-		queries.Go(func() error {
-			status := node.GetStatus() // The configuration is read second, so that it has the term of the status.
-			report.Logs[index] = admin.NewReplicaLogReport(node.GetConfiguration(), status)
-			return nil
-		})
+// confirmTerm returns nil unless node leads its term. It updates status, since node may be deposed while it waits.
+func confirmTerm(ctx context.Context, node Node, status *wire.NodeStatus, timeout time.Duration) *wire.Bounds {
+	if status.Primary == nil || !status.Primary.SavedKnown {
+		return nil
 	}
-	_ = queries.Wait() // No query fails.
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	bounds, err := node.GetBounds(ctx)
+	*status = node.GetStatus()
+	if err != nil {
+		return nil
+	}
+	return &bounds
 }
 
 // referToWitnesses does not forward the request, because a witness records the

@@ -124,8 +124,9 @@ func listNodeRoutes(host Host[Node], process *config.Process) []route {
 		entry.handle = api.referToWitnesses
 		routes = append(routes, entry)
 	}
-	return slices.Concat(routes, api.cluster.listRoutes(),
-		api.cluster.listCommonRoutes(listNodeProbes(host), metrics.NewNodeRegistry(defaultNode)))
+	registry := metrics.NewNodeRegistry(defaultNode)
+	registry.MustRegister(metrics.NewHostCollector[Node](host))
+	return slices.Concat(routes, api.cluster.listRoutes(), api.cluster.listCommonRoutes(listNodeProbes(host), registry))
 }
 
 // withReplica adapts a handler that needs this node's replica of the log.

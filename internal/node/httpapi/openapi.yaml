@@ -339,7 +339,7 @@ paths:
         - {name: max_lag, in: query, schema: {$ref: "#/components/schemas/Duration"}, description: Warn of async standbys that lag by more.}
       responses:
         "200":
-          description: The findings. The HTTP status is 200 at every severity.
+          description: The findings, of all logs unless the path names one. The HTTP status is 200 at every severity.
           content: {application/json: {schema: {$ref: "#/components/schemas/CheckReport"}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -437,7 +437,10 @@ paths:
       tags: [administration]
       x-role: any
       x-served-by: [node, witness]
-      parameters: [{$ref: "#/components/parameters/Pattern"}]
+      parameters:
+        - {$ref: "#/components/parameters/Pattern"}
+        - {name: detail, in: query, schema: {type: boolean}, description: Add the full status of each log other than default.}
+        - {name: configurations, in: query, schema: {type: boolean}, description: "With detail, add the record of each log."}
       responses:
         "200":
           description: The process's name and logs.
@@ -917,6 +920,7 @@ components:
         members: {type: array, items: {$ref: "#/components/schemas/MemberStatus"}}
         witnesses: {type: array, items: {$ref: "#/components/schemas/WitnessStatus"}}
         findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+        overview: {type: object, description: "The health of all logs. Only /v1/status has it, if there is a log other than default."}
     DatabaseStatus:
       type: object
       description: Present if the log is for PostgreSQL's WAL.
@@ -990,6 +994,7 @@ components:
         code: {type: string}
         message: {type: string}
         command: {type: string, description: The command that helps.}
+        logs: {type: array, items: {type: string}, description: "In a report of several logs, those that have the finding."}
     CheckReport:
       type: object
       properties:

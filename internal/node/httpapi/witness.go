@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/metrics"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -23,6 +24,7 @@ type Witness interface {
 	GetStatus() witness.Status
 	GetLogStatus(ids.LogID) witness.Status
 	GetLogHistory(ids.LogID) []topology.HistoryEntry
+	PlanLog(*topology.Configuration) placement.Step
 	FindLog(name string) *topology.View
 	GetConfiguration() *topology.View
 	ReadLog(ctx context.Context, name string) (*topology.View, error)

@@ -53,22 +53,14 @@ func (a *witnessAdminAPI) resolveLog(ctx context.Context, selector logSelector) 
 func (a *witnessAdminAPI) describeSelf(_ context.Context, selector logSelector, status *admin.ProcessStatus) {
 	if configuration := a.findAppliedLog(selector); configuration != nil {
 		status.Witness = new(a.server.GetLogStatus(configuration.Log))
+		if !selector.isDefault() && status.Witness.State == witness.StateLeader {
+			status.LogMove = admin.NewLogMove(configuration, a.server.PlanLog(&configuration.Configuration))
+		}
 		return
 	}
 	status.Witness = new(a.server.GetStatus())
 	if !selector.isDefault() {
-		status.Witness.Epoch, status.Witness.Term, status.Witness.RecordedSavedOffset, status.Witness.PrimaryUnreachable = 0, 0, 0, ""
-	}
-}
-
-func (a *witnessAdminAPI) describeLogs(pattern string, report *admin.ProcessLogs) {
-	report.Witness = new(a.server.GetStatus())
-	logs, planner := a.server.ListLogs(), a.server.NewPlanner()
-	for _, configuration := range logs {
-		if topology.MatchLogPattern(pattern, configuration.GetName()) {
-			status, step := a.server.GetLogStatus(configuration.Log), planner.PlanLog(&configuration.Configuration)
-			report.Logs = append(report.Logs, admin.NewWitnessLogReport(configuration, status, step))
-		}
+		status.Witness = admin.DescribeAbsentLog(*status.Witness)
 	}
 }
 

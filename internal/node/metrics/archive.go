@@ -50,20 +50,32 @@ func convertEventTime(event *wire.ArchiveRange) float64 {
 	return float64(event.Time.UnixMilli()) / float64(time.Second/time.Millisecond)
 }
 
-func collectArchive(output chan<- prometheus.Metric, status *wire.NodeStatus, configuration *topology.View) {
+// findArchiveFaults returns which faults the node reports, for itself and, on the primary, for the archive.
+func findArchiveFaults(status *wire.NodeStatus) map[wire.ArchiveFault]bool {
 	if status.Archive == nil {
-		return
+		return nil
 	}
 	isPresent := map[wire.ArchiveFault]bool{status.Archive.Access.Fault: true, status.Archive.Read.Fault: true}
 	isPresent[wire.ArchiveNoAccess] = isPresent[wire.ArchiveNoAccess] || status.Archive.Write.Fault != ""
 	if status.Primary != nil && status.Primary.Archive != nil {
 		view := status.Primary.Archive
 		extent := cmp.Or(view.Extent, new(wire.ArchiveExtent))
-		archiveGauges.collect(output, archiveSample{view, extent, configuration.Policy.Archive})
 		isPresent[view.Failure.Fault], isPresent[expiryFault] = true, extent.ExpiryFailure != ""
 		isPresent[wire.ArchiveDamaged] = isPresent[wire.ArchiveDamaged] || len(extent.Damaged) > 0
 		isPresent[wire.ArchiveLogMissing] = isPresent[wire.ArchiveLogMissing] || len(extent.Missing) > 0
 	}
+	return isPresent
+}
+
+func collectArchive(output chan<- prometheus.Metric, status *wire.NodeStatus, configuration *topology.View) {
+	if status.Archive == nil {
+		return
+	}
+	if status.Primary != nil && status.Primary.Archive != nil {
+		view := status.Primary.Archive
+		archiveGauges.collect(output, archiveSample{view, cmp.Or(view.Extent, new(wire.ArchiveExtent)), configuration.Policy.Archive})
+	}
+	isPresent := findArchiveFaults(status)
 	for _, fault := range []wire.ArchiveFault{wire.ArchiveNoAccess, wire.ArchiveUnreachable, wire.ArchiveFull, wire.ArchiveDamaged, wire.ArchiveCold, wire.ArchiveLogMissing, expiryFault} {
 		archiveFaultGauges.collect(output, isPresent[fault], string(fault))
 	}

@@ -35,8 +35,12 @@ var databaseGauges = newGaugeGroup(nil, []gauge[*wire.ReceiverStatus]{
 // loginGauges take the receiver that tests its login, or nil.
 var loginGauges = newGaugeGroup(nil, []gauge[*wire.ReceiverStatus]{
 	{"postgres_login_failed", "For a log of PostgreSQL's WAL, 1 if this synchronous standby could not take over the receiver.",
-		func(r *wire.ReceiverStatus) float64 { return convertBool(r != nil && r.Problem != "") }},
+		func(r *wire.ReceiverStatus) float64 { return convertBool(hasLoginFailed(r)) }},
 })
+
+func hasLoginFailed(receiver *wire.ReceiverStatus) bool {
+	return receiver != nil && receiver.Problem != ""
+}
 
 func requireReceiver(getValue func(*wire.ReceiverStatus) float64) func(*wire.ReceiverStatus) float64 {
 	return func(receiver *wire.ReceiverStatus) float64 {

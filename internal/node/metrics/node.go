@@ -66,15 +66,17 @@ var primaryGauges = newGaugeGroup(nil, []gauge[*wire.PrimaryStatus]{
 
 var lossGauges = newGaugeGroup(nil, []gauge[[]topology.Loss]{
 	{"history_loss_timestamp_seconds", "When the latest loss of history that still lasts was recorded, or 0.",
-		func(losses []topology.Loss) float64 {
-			for _, loss := range slices.Backward(losses) {
-				if len(loss.ListLostRecords(nil)) > 0 {
-					return float64(loss.Time.Unix())
-				}
-			}
-			return 0
-		}},
+		findLossTime},
 })
+
+func findLossTime(losses []topology.Loss) float64 {
+	for _, loss := range slices.Backward(losses) {
+		if len(loss.ListLostRecords(nil)) > 0 {
+			return float64(loss.Time.Unix())
+		}
+	}
+	return 0
+}
 
 var bottleneckGauges = newGaugeGroup([]string{"member", "resource"}, []gauge[*wire.Bottleneck]{
 	{"primary_bottleneck_seconds", "Median time until a batch is durable on the member that commits wait for longest, and on each further outlier. resource is disk, link or unknown. The labels are empty on an idle log.",
@@ -118,7 +120,7 @@ var throttleGauges = newGaugeGroup([]string{"member", "reason"}, []gauge[*wire.S
 		func(s *wire.StandbyStatus) float64 { return convertBool(s.Throttle != "") }},
 })
 
-// NewNodeRegistry returns the metrics of a data node.
+// NewNodeRegistry returns the metrics of a data node, whose replica of `default` is node.
 func NewNodeRegistry(node Node) *prometheus.Registry {
 	return newRegistry(node, node.GetCollector(), collectorFunc(func(output chan<- prometheus.Metric) {
 		status := node.GetStatus()

@@ -3,6 +3,8 @@ package metrics
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -11,6 +13,9 @@ import (
 type Witness interface {
 	Process
 	GetStatus() witness.Status
+	GetLogStatus(ids.LogID) witness.Status
+	ListLogs() []*topology.View
+	NewPlanner() *placement.Planner
 }
 
 var witnessGauges = newGaugeGroup(nil, []gauge[witness.Status]{
@@ -38,5 +43,28 @@ func NewWitnessRegistry(server Witness) *prometheus.Registry {
 		if configuration := server.GetConfiguration(); configuration != nil {
 			voterGauges.collect(output, configuration)
 		}
+		if status.State == witness.StateLeader {
+			collectWitnessLogs(output, server)
+		}
 	}))
+}
+
+// collectWitnessLogs reports what no node can: a log whose primary is gone has no series there.
+func collectWitnessLogs(output chan<- prometheus.Metric, server Witness) {
+	problems, logCount := newProblemSet(), 0
+	logs, planner := server.ListLogs(), server.NewPlanner()
+	for _, log := range logs {
+		status := server.GetLogStatus(log.Log)
+		if log.Log == ids.DefaultLog || status.Epoch == 0 { // Epoch 0 means that it was just deleted.
+			continue
+		}
+		logCount++
+		add := func(name, severity string, isPresent bool) {
+			problems.add(logProblem{name, severity}, affectedLog{name: log.Name}, isPresent)
+		}
+		add("no_primary", severityCritical, status.Term == 0 || status.PrimaryUnreachable != "")
+		add("needs_operator", severityCritical, status.Halted || status.Command != "")
+		add("move_blocked", severityWarning, planner.PlanLog(&log.Configuration).IsBlocked)
+	}
+	problems.collect(output, logCount)
 }

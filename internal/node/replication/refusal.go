@@ -16,7 +16,14 @@ const maxDeferral = time.Second
 // maxEarlySequencing is the age of a term up to which its appointment shows that the witnesses can commit.
 const maxEarlySequencing = 200 * time.Millisecond
 
-const addStandbyAdvice = "start one, add one with `epochlog standby add`, or lower the guarantee with `epochlog policy set sync_standbys`"
+// suggestStandby says how the log gets another standby. A new node gets no replica unless the placement needs it.
+func (p *primary) suggestStandby() string {
+	command := "epochlog standby add"
+	if configuration := p.node.GetConfiguration(); !configuration.GetPlacement().IsAll {
+		command = "epochlog log place " + configuration.Name + " --replicas SITE=COUNT"
+	}
+	return "start one, add one with `" + command + "`, or lower the guarantee with `epochlog policy set sync_standbys`"
+}
 
 // refusalState says whether the primary is blocked.
 type refusalState struct {
@@ -138,7 +145,7 @@ func (p *primary) checkWaitSet(now time.Time) *wire.Error {
 		if !isFixed || entry.standby.isServing(now, entry.process) {
 			continue
 		}
-		remedy := "no other standby can replace it yet; " + addStandbyAdvice
+		remedy := "no other standby can replace it yet; " + p.suggestStandby()
 		hasCandidate := len(p.waitSet) >= len(p.node.GetConfiguration().CommitSet)
 		if p.proposal != nil || hasCandidate && !p.canWitnessesCommit(now) {
 			remedy = "its replacement waits for a majority of the witnesses"
@@ -150,7 +157,7 @@ func (p *primary) checkWaitSet(now time.Time) *wire.Error {
 	}
 	if p.lacksStandbys() {
 		return wire.NewError(wire.CodeUnavailable, "the synchronous set is not met: sync_standbys is %d, and too few standbys can enter it; %s",
-			p.node.getPolicy().SyncStandbys, addStandbyAdvice)
+			p.node.getPolicy().SyncStandbys, p.suggestStandby())
 	}
 	return nil
 }

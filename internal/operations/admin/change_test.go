@@ -66,7 +66,8 @@ func TestGuardRunsAgainAfterAConcurrentChange(t *testing.T) {
 	cluster.killProcesses("east-2")
 	client, committer := cluster.newClient(), &fakeCommitter{configuration: cluster.configuration}
 	committer.beforeCommit = func() {
-		if _, err := client.ExecuteChange(t.Context(), committer, ChangeRequest{Change: newRemoval("east-1")}); err != nil {
+		otherWitness := cluster.newClient() // The changes in one witness are queued.
+		if _, err := otherWitness.ExecuteChange(t.Context(), committer, ChangeRequest{Change: newRemoval("east-1")}); err != nil {
 			t.Error(err)
 		}
 	}

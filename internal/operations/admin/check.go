@@ -48,16 +48,10 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	findings := append(findingList{}, status.Findings...)
 	findings = append(findings, CheckWitnessPlacement(status.Configuration)...)
 	findings.checkCertificates(status, options)
-	findings.checkPlacement(status.Configuration)
 	if options.Context != nil {
 		findings.checkContext(status.Configuration, options.Context)
 	}
-	for index := range status.Members {
-		member := &status.Members[index]
-		findings.checkFiles(member)
-		findings.checkDisk(status, member)
-		findings.checkLag(member, options.MaxLag)
-	}
+	findings.checkLog(status, options.MaxLag)
 	addLogFlagsToFindings(status.hintLogName, findings)
 	summary := fmt.Sprintf("%s accepts writes in epoch %d, with %d data nodes and %d witnesses",
 		status.Primary, status.Epoch, len(status.Members), len(status.Witnesses))
@@ -67,25 +61,15 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	return gradeFindings(findings, summary)
 }
 
-// MergeCheckReports grades the logs with the given names together. A finding that several of them have is listed once, with their names.
-func MergeCheckReports(names []string, reports []CheckReport) CheckReport {
-	findings, namesByFinding := []Finding{}, map[Finding][]string{}
-	for index, report := range reports {
-		for _, finding := range report.Findings {
-			if namesByFinding[finding] == nil {
-				findings = append(findings, finding)
-			}
-			namesByFinding[finding] = append(namesByFinding[finding], names[index])
-		}
+// checkLog adds the risks that concern one log, and not the cluster.
+func (l *findingList) checkLog(status *Status, maxLag time.Duration) {
+	l.checkPlacement(status.Configuration)
+	for index := range status.Members {
+		member := &status.Members[index]
+		l.checkFiles(member)
+		l.checkDisk(status, member)
+		l.checkLag(member, maxLag)
 	}
-	for index, finding := range findings {
-		subject := FormatLogNames(namesByFinding[finding])
-		if len(namesByFinding[finding]) == len(names) && len(names) > 1 {
-			subject = fmt.Sprintf("all %d logs", len(names))
-		}
-		findings[index].Message = subject + ": " + finding.Message
-	}
-	return gradeFindings(findings, "writes are accepted by "+describeLogs(names))
 }
 
 // gradeFindings returns a report whose summary is that of the worst finding, or else healthySummary.

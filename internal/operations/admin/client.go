@@ -66,6 +66,9 @@ type Client struct {
 	// log is the ids.LogID to which logName has resolved. It changes at most once.
 	log atomic.Uint64
 
+	// changeLocks has a channel with capacity 1 for each ids.LogID. Only the root client uses it.
+	changeLocks sync.Map
+
 	mutex sync.Mutex
 	// configuration is the newest one seen. Its addresses replace the seeds.
 	configuration *topology.View

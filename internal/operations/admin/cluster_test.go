@@ -32,7 +32,7 @@ var savedPoint = ids.Point{Position: 10 * units.GiB, Offset: 10_000_000}
 // fakeCluster answers a Client's requests without sockets, so that tests can run
 // under synctest. It starts healthy, with main-1 as the primary.
 type fakeCluster struct {
-	t             *testing.T
+	t             testing.TB
 	configuration *topology.View
 	processes     map[string]*fakeProcess
 }
@@ -47,7 +47,7 @@ type fakeProcess struct {
 
 func getAddress(name string) string { return name + ".invalid:7400" }
 
-func newFakeCluster(t *testing.T, memberNames ...string) *fakeCluster {
+func newFakeCluster(t testing.TB, memberNames ...string) *fakeCluster {
 	t.Helper()
 	if len(memberNames) == 0 {
 		memberNames = []string{"main-1", "main-2", "main-3", "east-1", "east-2"}

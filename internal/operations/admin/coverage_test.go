@@ -54,7 +54,7 @@ func TestConcurrentRemovalsLeaveOneCopy(t *testing.T) {
 		cluster := newHistoryCluster(t)
 		client, committer := cluster.newClient(), &fakeCommitter{configuration: cluster.configuration}
 		committer.beforeCommit = func() {
-			if _, err := client.ExecuteChange(t.Context(), committer, ChangeRequest{Change: newRemoval("east-1")}); err != nil {
+			if _, err := cluster.newClient().ExecuteChange(t.Context(), committer, ChangeRequest{Change: newRemoval("east-1")}); err != nil {
 				t.Error(err)
 			}
 		}

@@ -35,6 +35,11 @@ type Committer interface {
 // The commit is conditional on the epoch that the guards saw. Otherwise two
 // operators could each remove a standby that the other's guard counted on.
 func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request ChangeRequest) (*Outcome, error) {
+	unlock, err := c.lockChanges(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	// A change that needs a round of the witnesses has no time for a second attempt.
 	for defersTrims := request.Kind.IsOverride() || request.Kind == topology.KindRemoveWitness; ; defersTrims = true {
 		change := request.Change

@@ -30,6 +30,8 @@ type Finding struct {
 	Message string `json:"message"`
 	// Command is the command that helps, if there is one.
 	Command string `json:"command,omitempty"`
+	// Logs, in a report of several logs, names those that have the finding. It is empty for a finding of the cluster.
+	Logs []string `json:"logs,omitempty"`
 }
 
 // criticalTimeLeft is the forecast below which a growing hold or a filling disk
@@ -42,11 +44,12 @@ func (l *findingList) add(severity Severity, code, command, format string, value
 	*l = append(*l, Finding{Severity: severity, Code: code, Message: fmt.Sprintf(format, values...), Command: command})
 }
 
+func rankSeverity(severity Severity) int {
+	return slices.Index([]Severity{SeverityCritical, SeverityWarning, SeverityOK}, severity)
+}
+
 func sortFindings(findings []Finding) []Finding {
-	order := []Severity{SeverityCritical, SeverityWarning, SeverityOK}
-	slices.SortStableFunc(findings, func(left, right Finding) int {
-		return cmp.Compare(slices.Index(order, left.Severity), slices.Index(order, right.Severity))
-	})
+	slices.SortStableFunc(findings, func(left, right Finding) int { return rankSeverity(left.Severity) - rankSeverity(right.Severity) })
 	return findings
 }
 
@@ -57,6 +60,7 @@ func diagnoseStatus(status *Status) []Finding {
 	findings = append(findings, diagnoseDatabase(status)...)
 	findings.diagnoseWitnesses(status)
 	findings.diagnoseIntents(status)
+	findings.diagnoseMove(status)
 	findings.diagnoseReusedOffsets(status)
 	findings.diagnoseMembers(status)
 	findings.diagnoseLatency(status)

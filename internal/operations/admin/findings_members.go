@@ -10,10 +10,13 @@ import (
 	"github.com/epochlog/epochlog/internal/units"
 )
 
-const removeStandbyCommand = "epochlog standby remove "
+const (
+	removeStandbyCommand  = "epochlog standby remove "
+	codeMemberUnreachable = "member_unreachable"
+)
 
 func (l *findingList) diagnoseMembers(status *Status) {
-	var unreachable, disconnected []*MemberStatus
+	var disconnected []*MemberStatus
 	throttled := map[wire.Throttle][]*MemberStatus{}
 	for index := range status.Members {
 		switch member := &status.Members[index]; {
@@ -33,7 +36,7 @@ func (l *findingList) diagnoseMembers(status *Status) {
 			l.add(gradeHold(member), "joining_unreachable", "epochlog node --config "+member.Name+"/config.toml",
 				"%s joins once it runs at %s%s", member.Name, member.Address, describeHold(member))
 		case !member.Reachable:
-			unreachable = append(unreachable, member)
+			status.unreachable = append(status.unreachable, member)
 		case status.primary == nil:
 		case !member.Connected && member.node.Report.Epoch == 0 && member.node.Term == 0:
 			l.add(gradeHold(member), "member_disconnected", "",
@@ -57,8 +60,12 @@ func (l *findingList) diagnoseMembers(status *Status) {
 		l.addThrottled(status, throttle, throttled[throttle])
 	}
 	l.diagnoseHistory(status)
-	l.addOutage(unreachable, "member_unreachable", "unreachable", "start")
+	l.addUnreachable(status.unreachable)
 	l.addOutage(disconnected, "member_disconnected", "running, but not connected to the primary", "reconnect")
+}
+
+func (l *findingList) addUnreachable(members []*MemberStatus) {
+	l.addOutage(members, codeMemberUnreachable, "unreachable", "start")
 }
 
 // addOutage reports one finding for all members, since a site fails as a whole.

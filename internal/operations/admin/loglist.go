@@ -60,6 +60,7 @@ type LogReport struct {
 	Command    string `json:"command,omitempty"`
 	// LogMove is set by a witness.
 	LogMove
+	Detail *LogDetail `json:"detail,omitempty"`
 }
 
 // LogMove is zero unless the replicas of a log differ from what its placement asks for.
@@ -135,17 +136,24 @@ func NewReplicaLogReport(configuration *topology.View, node wire.NodeStatus) Log
 
 // NewWitnessLogReport returns a witness's report of one log, whose placement needs step.
 func NewWitnessLogReport(configuration *topology.View, status witness.Status, step placement.Step) LogReport {
-	report := LogReport{LogRecord: NewLogRecord(&configuration.Configuration), WaitingFor: status.WaitingFor, Command: status.Command}
-	report.LogMove = LogMove{Move: cmp.Or(step.WaitingFor, step.Change.Reason), IsMoveBlocked: step.IsBlocked, MissingNodes: step.MissingNodes}
+	return LogReport{
+		LogRecord: NewLogRecord(&configuration.Configuration), WaitingFor: status.WaitingFor, Command: status.Command,
+		LogMove: NewLogMove(configuration, step),
+	}
+}
+
+// NewLogMove describes the step that the placement of a log needs.
+func NewLogMove(configuration *topology.View, step placement.Step) LogMove {
+	move := LogMove{Move: cmp.Or(step.WaitingFor, step.Change.Reason), IsMoveBlocked: step.IsBlocked, MissingNodes: step.MissingNodes}
 	if step.Change.Kind == topology.KindAddStandby {
-		report.Move = "a new replica on " + step.Change.Member.Name
-	} else if !step.IsSettled() && report.Move == "" {
-		report.Move = string(step.Change.Kind)
+		move.Move = "a new replica on " + step.Change.Member.Name
+	} else if !step.IsSettled() && move.Move == "" {
+		move.Move = string(step.Change.Kind)
 	}
-	if report.Move == "" && placement.IsMoving(&configuration.Configuration) {
-		report.Move = "a switchover or a replacement is in progress"
+	if move.Move == "" && placement.IsMoving(&configuration.Configuration) {
+		move.Move = "a switchover or a replacement is in progress"
 	}
-	return report
+	return move
 }
 
 // LogList is the response of a GET of PathLogs.
@@ -192,7 +200,7 @@ func (c *Client) ListLogs(ctx context.Context, pattern string) (*LogList, error)
 func (c *Client) ListLogRecords(ctx context.Context, pattern string) (*LogList, error) {
 	return c.GetClusterClient().listLogs(ctx, pattern, func(status *Status) []wire.Endpoint {
 		// Witnesses that have lost epochs may lack logs which the nodes have.
-		if leader := findWitnessLeader(status); hasWitnessLeader(status) && !leader.report.Halted && !leader.report.IsRecovering {
+		if leader := findCurrentLeader(status); leader != nil {
 			return []wire.Endpoint{{Name: leader.Name, Address: leader.Address}}
 		}
 		return listEndpoints(status.Configuration)
@@ -207,27 +215,40 @@ func (c *Client) listLogs(ctx context.Context, pattern string, selectEndpoints f
 	if err != nil {
 		return nil, err
 	}
-	endpoints, path := selectEndpoints(status), PathProcessLogs+"?pattern="+url.QueryEscape(pattern)
-	processes, failures := make([]ProcessLogs, len(endpoints)), make([]error, len(endpoints))
+	path := PathProcessLogs + "?pattern=" + url.QueryEscape(pattern)
+	answers, failures := c.fetchProcessLogs(ctx, selectEndpoints(status), func(wire.Endpoint) string { return path })
+	if len(answers) == 0 {
+		cause := cmp.Or(ctx.Err(), errors.Join(slices.Collect(maps.Values(failures))...))
+		return nil, fmt.Errorf("no process of the cluster listed its logs: %w", cause)
+	}
+	unreachable := map[string]string{}
+	for name, err := range failures {
+		unreachable[name] = err.Error()
+	}
+	return buildLogList(answers, unreachable), nil
+}
+
+// fetchProcessLogs returns the answers, and the errors of the other endpoints by name.
+func (c *Client) fetchProcessLogs(ctx context.Context, endpoints []wire.Endpoint, getPath func(wire.Endpoint) string,
+) (answers []ProcessLogs, failures map[string]error) {
+	processes, results := make([]ProcessLogs, len(endpoints)), make([]error, len(endpoints))
 	var requests sync.WaitGroup
 	for index, endpoint := range endpoints {
-		requests.Go(func() { failures[index] = c.callProcess(ctx, c.ReplyTimeout, endpoint, path, nil, &processes[index]) })
+		requests.Go(func() {
+			results[index] = c.callProcess(ctx, c.ReplyTimeout, endpoint, getPath(endpoint), nil, &processes[index])
+		})
 	}
 	requests.Wait()
-	var answers []ProcessLogs
-	unreachable := map[string]string{}
-	for index, err := range failures {
+	failures = map[string]error{}
+	for index, err := range results {
 		if err == nil {
 			processes[index].OmitHiddenLogs(ctx)
 			answers = append(answers, processes[index])
 		} else {
-			unreachable[endpoints[index].Name] = err.Error()
+			failures[endpoints[index].Name] = err
 		}
 	}
-	if len(answers) == 0 {
-		return nil, fmt.Errorf("no process of the cluster listed its logs: %w", cmp.Or(ctx.Err(), errors.Join(failures...)))
-	}
-	return buildLogList(answers, unreachable), nil
+	return answers, failures
 }
 
 // buildLogList joins reports by ID, never by name: a node that is behind may still have a deleted log of that name.

@@ -115,8 +115,33 @@ func (p planner) describeOtherLogs(committer Committer) {
 		p.describeNodeAddition(listOtherLogs(committer, &p.next.Cluster))
 	case topology.KindRemoveStandby:
 		p.describeNodeRemoval(listOtherLogs(committer, &p.next.Cluster))
+	case topology.KindTrustDisks, topology.KindAllowDataLoss:
+		p.describeOverrideScope(listOtherLogs(committer, &p.next.Cluster))
 	case topology.KindRebalance:
 		p.describeRebalance(committer)
+	}
+}
+
+// describeOverrideScope leaves a recovery of the witnesses, which has no Evidence, to its summary: that names the logs.
+func (p planner) describeOverrideScope(logs []*topology.View) {
+	if len(logs) == 0 {
+		return
+	}
+	if p.Evidence == nil {
+		p.addRisk("this concerns the other logs too: each continues from the newest record that a witness or a reachable node has")
+		return
+	}
+	p.addNote("this appoints the primary of `default` alone, and changes no other log")
+	var names []string
+	for _, log := range logs {
+		if primary := p.status.FindMember(log.FindMember(log.Primary().Member).Name); primary == nil || !primary.Reachable {
+			names = append(names, log.Name)
+		}
+	}
+	if len(names) > 0 {
+		p.addNote("the primary of %s is unreachable too; each that cannot fail over needs its own override, "+
+			"as in 'epochlog failover --log %s --%s'",
+			describeLogs(names), slices.Min(names), strings.ReplaceAll(string(p.change.Kind), "_", "-"))
 	}
 }
 
@@ -161,10 +186,20 @@ func (p planner) describeNodeRemoval(logs []*topology.View) {
 			weakened = append(weakened, log.Name)
 		}
 	}
-	if len(replicas) > 0 {
+	// A partial status may only lack the reply of a node that is connected.
+	node := p.status.FindMember(p.change.Name)
+	isSilent := node != nil && !node.Reachable && !node.Connected
+	if len(replicas) > 0 && isSilent {
+		p.addNote("it does not answer, so its replicas of %s are dropped at once, and other nodes copy those logs afterwards",
+			describeLogs(replicas))
+		p.addNote("a log whose last copy of some records it has delays the removal, until it runs again or you use --allow-history-loss")
+	} else if len(replicas) > 0 {
 		p.addNote("its replicas of %s move to other nodes first, as far as their placements allow", describeLogs(replicas))
 	}
-	if len(primaries) > 0 {
+	if len(primaries) > 0 && isSilent {
+		p.addNote("it is still the primary of %s, and stays until each has failed over; 'epochlog check' says what those wait for",
+			describeLogs(primaries))
+	} else if len(primaries) > 0 {
 		p.addNote("it hands over the primary of %s", describeLogs(primaries))
 	}
 	if len(windows) > 0 && p.change.AllowHistoryLoss {

@@ -158,14 +158,33 @@ func assessMoves(list *LogList, ended Progress) Progress {
 	return ended
 }
 
+// minExplanationInterval is the least time between two lists of all logs that only explain a wait.
+const minExplanationInterval = time.Second
+
+// logListCache repeats ListLogRecords for at most a tenth of the time, since it costs the witnesses' leader for every log.
+type logListCache struct {
+	client    *Client
+	list      *LogList
+	err       error
+	expiresAt time.Time
+}
+
+func (c *logListCache) getList(ctx context.Context) (*LogList, error) {
+	if startedAt := time.Now(); !startedAt.Before(c.expiresAt) {
+		c.list, c.err = c.client.ListLogRecords(ctx, "*")
+		c.expiresAt = time.Now().Add(max(minExplanationInterval, 9*time.Since(startedAt)))
+	}
+	return c.list, c.err
+}
+
 // explainWait replaces the message of a pending change of the cluster by the logs that it waits for, if there are any.
-func (c *Client) explainWait(ctx context.Context, change topology.Change, status *Status, progress Progress) Progress {
+func (c *logListCache) explainWait(ctx context.Context, change topology.Change, status *Status, progress Progress) Progress {
 	member := status.Configuration.FindMemberByName(change.Name)
 	isDraining := change.Kind == topology.KindRemoveStandby && member != nil && member.IsDraining
 	if !isDraining && change.Kind != topology.KindRebalance {
 		return progress
 	}
-	list, err := c.ListLogRecords(ctx, "*")
+	list, err := c.getList(ctx)
 	if err != nil {
 		return progress
 	}

@@ -38,6 +38,8 @@ type ProcessStatus struct {
 	// that it still leads its term.
 	Bounds  *wire.Bounds    `json:"bounds,omitempty"`
 	Witness *witness.Status `json:"witness,omitempty"`
+	// LogMove is set by the witnesses' leader.
+	LogMove
 	// Protocol is the version that the process speaks with nodes and witnesses. It is 0 up to version 5.
 	Protocol int `json:"protocol,omitempty"`
 	// IncompatiblePeers holds, by name, the versions of the peers that it has refused for theirs.
@@ -86,6 +88,8 @@ type Status struct {
 	// Findings lists what the cluster waits for and what needs attention, most
 	// severe first.
 	Findings []Finding `json:"findings"`
+	// Overview is set only by GetOverview, in the status of `default`.
+	Overview *Overview `json:"overview,omitempty"`
 
 	// Configuration is the configuration of Epoch.
 	Configuration *topology.View `json:"-"`
@@ -96,6 +100,8 @@ type Status struct {
 	// protocols names the versions that the reachable processes speak, if they differ.
 	protocols string
 	replies   replySet
+	// unreachable has the members that the finding codeMemberUnreachable names.
+	unreachable []*MemberStatus
 	// hintLogName is the value of --log in the commands that the status suggests, or empty.
 	hintLogName string
 }

@@ -99,12 +99,12 @@ func (c *Client) waitForProgress(ctx context.Context, change topology.Change, ou
 		addLogFlags(c.logName, &progress.Message)
 		return progress
 	}
-	progress := Progress{Message: "waiting for the status of the cluster"}
+	progress, logs := Progress{Message: "waiting for the status of the cluster"}, &logListCache{client: c}
 	status, err := c.pollStatus(ctx, func(status *Status) bool {
 		current := assess(status)
 		return current.Done || current.Abandoned
 	}, func(status *Status) {
-		if next := c.explainWait(ctx, change, status, assess(status)); ctx.Err() == nil {
+		if next := logs.explainWait(ctx, change, status, assess(status)); ctx.Err() == nil {
 			progress = next
 		}
 		if report != nil {

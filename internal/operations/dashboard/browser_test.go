@@ -53,7 +53,7 @@ func openDashboard(t *testing.T, width int, adjust func(*admin.Status), scripts 
 	b.cluster.adjust = adjust
 	ctx, cancel := context.WithCancel(t.Context())
 	links, stopped := make(chan string, 4), make(chan error)
-	go func() { stopped <- Serve(ctx, b.cluster, 0, func(link string) { links <- link }) }()
+	go func() { stopped <- Serve(ctx, b.cluster, "", 0, func(link string) { links <- link }) }()
 	b.stopDashboard = sync.OnceFunc(func() {
 		cancel()
 		require.NoError(t, <-stopped)
@@ -68,7 +68,7 @@ func openDashboard(t *testing.T, width int, adjust func(*admin.Status), scripts 
 		b.callMethod("Page.addScriptToEvaluateOnNewDocument", map[string]any{"source": script})
 	}
 	b.callMethod("Page.navigate", map[string]any{"url": <-links})
-	b.waitUntil(`document.querySelector(".member") != null`)
+	b.waitUntil(`document.querySelector(".site") != null`)
 	return b
 }
 

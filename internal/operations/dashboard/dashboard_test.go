@@ -42,6 +42,7 @@ type fakeCluster struct {
 	term           ids.Term
 	latencySeconds float64
 	err            error
+	overview       *admin.Overview
 	// adjust, if set, changes each status.
 	adjust func(*admin.Status)
 }
@@ -88,6 +89,27 @@ func (c *fakeCluster) GetStatus(context.Context) (*admin.Status, error) {
 	return status, c.err
 }
 
+func (c *fakeCluster) GetOverview(context.Context) (*admin.Status, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	status := &admin.Status{Witnesses: []admin.WitnessStatus{{Name: "witness", Site: "main", Reachable: true}}, Time: time.Now()}
+	status.Overview = c.overview
+	return status, nil
+}
+
+// SelectLog returns a separate cluster for each log other than the first.
+func (c *fakeCluster) SelectLog(name string) Cluster {
+	if name == "" {
+		return c
+	}
+	selected := newFakeCluster()
+	selected.adjust = func(status *admin.Status) { status.Log, status.Writable = name, true }
+	if name == "missing" {
+		selected.err = errors.New("there is no log named " + markup)
+	}
+	return selected
+}
+
 func (c *fakeCluster) GetHistory(context.Context) ([]topology.HistoryEntry, error) {
 	change := topology.Change{Actor: "actor" + markup, Reason: "why" + markup}
 	return []topology.HistoryEntry{{Epoch: 2, Term: 2, Summary: "summary" + markup, Change: change}}, nil
@@ -96,7 +118,7 @@ func (c *fakeCluster) GetHistory(context.Context) ([]topology.HistoryEntry, erro
 // startDashboard returns the links that the dashboard announces.
 func startDashboard(t *testing.T) <-chan string {
 	links, stopped, cluster := make(chan string, 4), make(chan error), newFakeCluster()
-	go func() { stopped <- Serve(t.Context(), cluster, 0, func(link string) { links <- link }) }()
+	go func() { stopped <- Serve(t.Context(), cluster, "", 0, func(link string) { links <- link }) }()
 	t.Cleanup(func() { require.NoError(t, <-stopped) })
 	return links
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/operations/admin"
@@ -26,7 +27,9 @@ const (
 	maxHistoryEntries = 100
 )
 
-// Cluster is the part of admin.Client that the dashboard uses.
+var errNoReply = errors.New("no process of the cluster answers this machine")
+
+// Cluster is the part of admin.Client that the page of one log uses.
 type Cluster interface {
 	GetStatus(context.Context) (*admin.Status, error)
 	GetHistory(context.Context) ([]topology.HistoryEntry, error)
@@ -56,6 +59,8 @@ type snapshot struct {
 	Colors  map[string]int          `json:"colors"`
 	History []topology.HistoryEntry `json:"history"`
 	Samples []sample                `json:"samples"`
+	// HasOverview is true if the page of all logs exists.
+	HasOverview bool `json:"has_overview"`
 }
 
 // sampler polls the cluster, so that its load does not depend on the number of
@@ -63,6 +68,8 @@ type snapshot struct {
 type sampler struct {
 	cluster Cluster
 	latency latencyTracker
+	// isDeleted is set once the witnesses have said that the log no longer exists.
+	isDeleted atomic.Bool
 
 	mutex sync.Mutex
 	// current and sampledAt, the time of its newest sample, are replaced only by
@@ -100,10 +107,11 @@ func (s *sampler) takeSample(ctx context.Context, now time.Time) error {
 	next, sampledAt := s.current, s.sampledAt
 	status, err := s.cluster.GetStatus(ctx)
 	if err == nil && !hasAnyReply(status) {
-		err = errors.New("no process of the cluster answers this machine")
+		err = errNoReply
 	}
 	if err != nil {
 		next.Error = err.Error()
+		s.isDeleted.Store(admin.IsUnknownLog(err))
 	} else {
 		point := newSample(now, status)
 		// A mean over a gap would be shown as the current value.

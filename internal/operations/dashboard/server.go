@@ -38,8 +38,12 @@ var assets embed.FS
 
 // server holds the credentials of one run.
 type server struct {
+	// sampler polls the log that the command has selected. others polls those that pages select.
 	sampler *sampler
-	address string
+	others  *samplerSet
+	// overview is nil if the command has selected a log.
+	overview *overviewSampler
+	address  string
 	// announce receives the link that carries the current one-time token.
 	announce func(link string)
 
@@ -52,10 +56,21 @@ type server struct {
 // Serve runs the dashboard on a loopback port until ctx ends. Port 0 selects a
 // free one. Serve calls announce with a link that works once, and again with a
 // new link whenever one is used.
-func Serve(ctx context.Context, cluster Cluster, port uint16, announce func(link string)) error {
-	dashboard := &server{sampler: &sampler{cluster: cluster}, announce: announce, sessions: map[[sha256.Size]byte]bool{}}
+//
+// The first page shows the log logName. If that is empty, it shows all logs, or `default` while there is no other.
+func Serve(ctx context.Context, logs Logs, logName string, port uint16, announce func(link string)) error {
+	dashboard := &server{
+		sampler: &sampler{cluster: logs.SelectLog(logName)}, others: &samplerSet{logs: logs, byName: map[string]*runningSampler{}},
+		announce: announce, sessions: map[[sha256.Size]byte]bool{},
+	}
 	if err := dashboard.sampler.takeSample(ctx, time.Now()); err != nil {
 		return err
+	}
+	if logName == "" {
+		dashboard.overview = &overviewSampler{logs: logs}
+		if err := dashboard.overview.takeSample(ctx); err != nil {
+			return err
+		}
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port))))
 	if err != nil {
@@ -64,8 +79,15 @@ func Serve(ctx context.Context, cluster Cluster, port uint16, announce func(link
 	dashboard.address = listener.Addr().String()
 	dashboard.renewToken()
 
-	httpServer := &http.Server{Handler: dashboard.newHandler(), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
 	group, ctx := errgroup.WithContext(ctx)
+	defer dashboard.others.waitUntilStopped()
+	httpServer := &http.Server{Handler: dashboard.newHandler(ctx), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
+	if dashboard.overview != nil {
+		group.Go(func() error {
+			dashboard.overview.runUntilDone(ctx)
+			return nil
+		})
+	}
 	group.Go(func() error {
 		dashboard.sampler.runUntilDone(ctx)
 		return httpServer.Close()
@@ -84,12 +106,13 @@ func (s *server) renewToken() {
 	s.announce(fmt.Sprintf("http://%s/#token=%s", s.address, s.token))
 }
 
-func (s *server) newHandler() http.Handler {
+// newHandler starts samplers that run until ctx ends.
+func (s *server) newHandler(ctx context.Context) http.Handler {
 	files, _ := fs.Sub(assets, "assets") // The name is a valid constant.
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("POST /api/session", s.handleCreateSession)
-	mux.HandleFunc("GET /api/snapshot", s.handleGetSnapshot)
+	mux.HandleFunc("GET /api/snapshot", func(writer http.ResponseWriter, request *http.Request) { s.handleGetSnapshot(ctx, writer, request) })
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !isLoopbackHost(request.Host) {
 			http.Error(writer, "the Host header must be 127.0.0.1 or localhost", http.StatusMisdirectedRequest)
@@ -123,7 +146,7 @@ func (s *server) handleCreateSession(writer http.ResponseWriter, request *http.R
 	writeJSON(writer, map[string]string{"session": session})
 }
 
-func (s *server) handleGetSnapshot(writer http.ResponseWriter, request *http.Request) {
+func (s *server) handleGetSnapshot(ctx context.Context, writer http.ResponseWriter, request *http.Request) {
 	s.mutex.Lock()
 	isValid := s.sessions[sha256.Sum256(getBearerToken(request))]
 	s.mutex.Unlock()
@@ -131,8 +154,27 @@ func (s *server) handleGetSnapshot(writer http.ResponseWriter, request *http.Req
 		http.Error(writer, "the session is not valid", http.StatusUnauthorized)
 		return
 	}
+	var overview *overviewSnapshot
+	if s.overview != nil {
+		overview = s.overview.getSnapshot()
+	}
+	selected, name := s.sampler, request.URL.Query().Get("log")
+	var err error
+	switch {
+	case name == "" && overview != nil:
+		writeJSON(writer, overview)
+		return
+	case name != "" && name != s.sampler.getSnapshot(0).Status.Log:
+		selected, err = s.others.openSampler(ctx, name)
+	}
+	if err != nil {
+		writeJSON(writer, snapshot{Error: err.Error()})
+		return
+	}
 	after, _ := strconv.ParseInt(request.URL.Query().Get("after"), 10, 64) // 0 selects every sample.
-	writeJSON(writer, s.sampler.getSnapshot(after))
+	result := selected.getSnapshot(after)
+	result.HasOverview = overview != nil
+	writeJSON(writer, result)
 }
 
 func getBearerToken(request *http.Request) []byte {

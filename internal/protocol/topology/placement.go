@@ -173,12 +173,21 @@ func (p Placement) CountEligibleReplicas(site string, capacity SiteCapacity) int
 	return min(capacity.EligibleCount, p.Replicas[site])
 }
 
+// HomeSiteKey, as the Key of a KindSetPlacement, changes only the home site, and keeps the replicas of the newest epoch.
+const HomeSiteKey = "home_site"
+
 // setPlacement keeps the home site, unless the request names one or gives it no replica.
 func setPlacement(c *View, change Change) error {
 	if c.Log == ids.DefaultLog {
 		return Refuse("the log `default` is on every node; to change the nodes, run `epochlog standby add` or `epochlog standby remove`")
 	}
 	requested := change.Placement
+	if change.Key == HomeSiteKey {
+		requested = c.Placement
+		requested.HomeSite = change.Placement.HomeSite
+	} else if change.Key != "" {
+		return Refuse("key is %.64q, expected none or %q", change.Key, HomeSiteKey)
+	}
 	if err := requested.validate(&c.Cluster, c.Policy); err != nil {
 		return err
 	}

@@ -3,20 +3,23 @@
 
 import { findElement, updateChildren } from "./dom.js";
 import { formatBytes, formatSeconds, formatTimestamp } from "./format.js";
+import { renderLogLinks, renderNodeSites, renderOverviewSummary, renderUnhealthyLogs } from "./overview.js";
 import { renderEpoch, renderFinding, renderSites, renderSummary, renderUnknownSummary } from "./panels.js";
 import { drawPlot, roundBytesStep, roundSecondsStep } from "./plot.js";
 
 /**
  * @typedef {{time: number, epoch: number, term: number, records_per_second?: number, latency_seconds: Record<string, number>|null,
  *   lag_seconds: Record<string, number>, held_bytes: Record<string, number>}} Sample
- * @typedef {{status: import("./panels.js").Status, valid_ms: number, error?: string, colors: Record<string, number>,
- *   history: import("./panels.js").HistoryEntry[]|null, samples: Sample[]}} Snapshot
+ * @typedef {{status: import("./panels.js").Status, valid_ms: number, error?: string, colors?: Record<string, number>,
+ *   history?: import("./panels.js").HistoryEntry[]|null, samples?: Sample[], has_overview?: boolean}} Snapshot
  */
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_SAMPLES = 600;
 const COLOR_COUNT = 10;
+/** The log that the address selects, or "" for the first page. */
+const LOG_NAME = new URLSearchParams(location.search).get("log") ?? "";
 
 class UnauthorizedError extends Error {}
 
@@ -25,7 +28,7 @@ const state = { samples: [], requestedAt: 0, problem: "" };
 
 /** @type {(name: string) => string} */
 function getColorClass(name) {
-  const index = state.snapshot?.colors[name] ?? 0;
+  const index = state.snapshot?.colors?.[name] ?? 0;
   return `color-${index % COLOR_COUNT}${Math.floor(index / COLOR_COUNT) % 2 ? " dashed" : ""}`;
 }
 
@@ -51,7 +54,7 @@ async function callServer(method, path, credential) {
 async function openSession() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
-    history.replaceState(null, "", "/");
+    history.replaceState(null, "", `/${location.search}`);
     sessionStorage.setItem("session", (await callServer("POST", "/api/session", token)).session);
   }
   return sessionStorage.getItem("session");
@@ -61,6 +64,16 @@ async function openSession() {
 function showProblem(message) {
   updateChildren("#problem", [document.createTextNode(message)]);
   findElement("#problem").hidden = !message;
+}
+
+/** @type {(status: import("./panels.js").Status, overview: import("./overview.js").Overview, isCurrent: boolean) => void} */
+function drawOverview(status, overview, isCurrent) {
+  const filter = /** @type {HTMLInputElement} */ (findElement("#filter")).value.trim();
+  updateChildren("#summary", isCurrent ? renderOverviewSummary(status, overview) : renderUnknownSummary());
+  updateChildren("#unhealthy", isCurrent ? renderUnhealthyLogs(overview) : []);
+  updateChildren("#findings", isCurrent ? overview.findings.map(renderFinding) : []);
+  updateChildren("#sites", isCurrent ? renderNodeSites(status, overview) : []);
+  updateChildren("#links", isCurrent ? renderLogLinks(overview, filter) : []);
 }
 
 /** Without current data, only the plots and the epochs stay, which carry their times. */
@@ -76,6 +89,10 @@ function drawPage() {
   findElement("main").classList.toggle("stale", !isCurrent);
   updateChildren("#cluster", [document.createTextNode(status.cluster)]);
   findElement("#updated").textContent = `updated ${formatTimestamp(status.time)}`;
+  findElement("main").classList.toggle("all-logs", status.overview != null);
+  findElement("#all-logs").hidden = !snapshot.has_overview;
+  updateChildren("#log", [document.createTextNode(snapshot.has_overview || status.log_id ? status.log : "")]);
+  if (status.overview) return drawOverview(status, status.overview, isCurrent);
   updateChildren("#summary", isCurrent ? renderSummary(status, samples[samples.length - 1]) : renderUnknownSummary());
   updateChildren("#findings", isCurrent ? (status.findings ?? []).map(renderFinding) : []);
   updateChildren("#sites", isCurrent ? renderSites(status, getColorClass) : []);
@@ -90,9 +107,16 @@ function drawPage() {
 async function fetchSnapshot() {
   const requestedAt = Date.now();
   try {
+    const query = new URLSearchParams({ log: LOG_NAME, after: String(state.samples.at(-1)?.time ?? 0) });
     /** @type {Snapshot} */
-    const snapshot = await callServer("GET", `/api/snapshot?after=${state.samples.at(-1)?.time ?? 0}`, await openSession());
-    Object.assign(state, { snapshot, requestedAt, problem: "", samples: [...state.samples, ...snapshot.samples].slice(-MAX_SAMPLES) });
+    const snapshot = await callServer("GET", `/api/snapshot?${query}`, await openSession());
+    if (!snapshot.status) {
+      state.problem = `The log cannot be shown: ${snapshot.error}.`;
+      return;
+    }
+    // A name that is used again belongs to another log, whose plots start empty.
+    const earlier = snapshot.status.log_id === state.snapshot?.status.log_id ? state.samples : [];
+    Object.assign(state, { snapshot, requestedAt, problem: "", samples: [...earlier, ...(snapshot.samples ?? [])].slice(-MAX_SAMPLES) });
   } catch (error) {
     state.problem = error instanceof UnauthorizedError
       ? "This link was already used. Open the newest link that “epochlog dashboard” printed."
@@ -114,4 +138,5 @@ async function pollSnapshots() {
 
 // A browser delays the timers of a hidden tab.
 document.addEventListener("visibilitychange", drawPage);
+findElement("#filter").addEventListener("input", drawPage);
 pollSnapshots();

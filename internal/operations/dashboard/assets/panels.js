@@ -13,15 +13,18 @@ import { UNKNOWN, formatBytes, formatCount, formatSeconds, formatTimestamp } fro
  *   catch_up_sources?: string[], current: boolean, backfill?: Backfill}} Member
  * @typedef {{remaining_bytes: number, seconds_left: OptionalNumber, sources: string[], obstacle?: string}} Backfill
  * @typedef {Process & {epoch: OptionalNumber, leader: boolean, learner: boolean, voting: boolean}} Witness
+ * @typedef {{end_offset: OptionalNumber, lag_seconds: OptionalNumber, held_bytes: OptionalNumber, missing?: object[],
+ *   held_members?: string[]}} Archive
  * @typedef {{code: string, severity: string, message: string, command?: string}} Finding
  * @typedef {{cluster: string, time: string, epoch: number, term: number, primary: string, writable: boolean, reason: string,
  *   saved_offset: OptionalNumber, write_bytes_per_second: OptionalNumber, witness_majority: boolean,
- *   bottleneck: {seconds: number, cause: string}|null, members: Member[], witnesses: Witness[], findings: Finding[]|null}} Status
+ *   bottleneck: {seconds: number, cause: string}|null, members: Member[], witnesses: Witness[], findings: Finding[]|null,
+ *   log: string, log_id: number, archive?: Archive, overview?: import("./overview.js").Overview}} Status
  * @typedef {{epoch: number, term: number, summary: string, change: {time?: string, actor?: string, reason?: string}}} HistoryEntry
  */
 
 /** @type {(label: string, value: string, detail: string, severity?: string) => HTMLElement} */
-function createTile(label, value, detail, severity = "") {
+export function createTile(label, value, detail, severity = "") {
   return createElement("div", `tile ${severity}`,
     createElement("span", "muted", label), createElement("strong", "", value), createElement("span", "muted", detail));
 }
@@ -55,11 +58,24 @@ function describeMedianLatency(median, bottleneck) {
   return `p50 ${formatSeconds(median)}${isExplained ? `, set by ${bottleneck.cause}` : ""}`;
 }
 
-/** @type {(status: Status, sample: Sample) => HTMLElement[]} */
-export function renderSummary(status, sample) {
+/** @type {(status: Status) => HTMLElement} */
+export function renderWitnessTile(status) {
   const voters = status.witnesses.filter((witness) => !witness.learner);
   const votingCount = voters.filter((witness) => witness.voting).length;
-  const witnessSeverity = votingCount < voters.length ? "warning" : "";
+  const severity = votingCount < voters.length ? "warning" : "";
+  return createTile("Witnesses voting", `${votingCount} of ${voters.length}`,
+    status.witness_majority ? "majority present" : "no majority", status.witness_majority ? severity : "critical");
+}
+
+/** @type {(archive: Archive) => HTMLElement} */
+function renderArchive(archive) {
+  const detail = archive.lag_seconds == null ? "not reported by a primary"
+    : `${formatSeconds(archive.lag_seconds)} behind, ${formatBytes(archive.held_bytes)} held`;
+  return createTile("Archived to offset", formatCount(archive.end_offset), detail, archive.missing?.length ? "critical" : "");
+}
+
+/** @type {(status: Status, sample: Sample) => HTMLElement[]} */
+export function renderSummary(status, sample) {
   return [
     renderWrites(status),
     createTile("Records per second", formatCount(sample.records_per_second),
@@ -68,8 +84,8 @@ export function renderSummary(status, sample) {
       describeMedianLatency(sample.latency_seconds?.p50, status.bottleneck)),
     createTile("Saved offset", formatCount(status.saved_offset), status.saved_offset == null ? "not confirmed" : "confirmed by the primary"),
     createTile("Epoch", `${status.witness_majority ? "" : "≥ "}${status.epoch}`, isConfirmed(status) ? `term ${status.term}` : "term not confirmed"),
-    createTile("Witnesses voting", `${votingCount} of ${voters.length}`,
-      status.witness_majority ? "majority present" : "no majority", status.witness_majority ? witnessSeverity : "critical"),
+    ...(status.archive ? [renderArchive(status.archive)] : []),
+    renderWitnessTile(status),
   ];
 }
 
@@ -89,7 +105,8 @@ export function renderSites(status, getColorClass) {
     const witnesses = status.witnesses.filter((witness) => witness.site === site);
     const reachableCount = [...members, ...witnesses].filter((process) => process.reachable).length;
     const header = createElement("tr", "", ...["Node", "Role", "Lag", "Held", "Free"].map((title) => createElement("th", "", title)));
-    const rows = members.flatMap((member) => renderMember(member, getColorClass(member.name), isConfirmed(status)));
+    const rows = members.flatMap((member) =>
+      renderMember(member, getColorClass(member.name), isConfirmed(status), status.archive?.held_members?.includes(member.name) ?? false));
     return createElement("article", "card site",
       createElement("div", "heading", createElement("h2", "", site),
         createElement("span", "muted", `${reachableCount} of ${members.length + witnesses.length} reachable`)),
@@ -105,14 +122,14 @@ function describeBackfill(backfill, isCurrent) {
   return [isCurrent ? "current" : "", `${formatBytes(backfill.remaining_bytes)} of history to copy${sources}`, outlook].filter(Boolean).join(" · ");
 }
 
-/** @type {(member: Member, colorClass: string, isRoleConfirmed: boolean) => HTMLElement[]} */
-function renderMember(member, colorClass, isRoleConfirmed) {
+/** @type {(member: Member, colorClass: string, isRoleConfirmed: boolean, isHeldInArchive: boolean) => HTMLElement[]} */
+function renderMember(member, colorClass, isRoleConfirmed, isHeldInArchive) {
   const isPrimary = member.role === "primary";
   const cells = [
     [createElement("i", `swatch ${colorClass}`), member.name],
     [createElement("span", `role ${isRoleConfirmed ? member.role : ""}`, (isRoleConfirmed ? "" : "was ") + member.role.replace("_", " "))],
     [isPrimary ? "" : formatSeconds(member.lag_seconds)],
-    [isPrimary ? "" : formatBytes(member.held_bytes)],
+    [isPrimary ? "" : isHeldInArchive && !member.held_bytes ? "in archive" : formatBytes(member.held_bytes)],
     [formatBytes(member.free_bytes)],
   ];
   const row = createElement("tr", "member", ...cells.map((children) => createElement("td", "", ...children)));
@@ -121,6 +138,7 @@ function renderMember(member, colorClass, isRoleConfirmed) {
     member.reachable ? "" : "unreachable",
     member.retiring ? "retiring" : "",
     member.detail ?? "",
+    isHeldInArchive && member.held_bytes ? "the rest of its hold is in the archive" : "",
     member.throttle ? `held back for commits: ${member.throttle.replace("_", " ")}` : "",
     member.hold_seconds_left == null ? "" : `needs a resync in ${formatSeconds(member.hold_seconds_left)}`,
     member.catch_up_sources ? `fetches the log from ${member.catch_up_sources.join(", ")}` : "",
@@ -134,7 +152,7 @@ function renderMember(member, colorClass, isRoleConfirmed) {
 }
 
 /** @type {(witness: Witness) => HTMLElement} */
-function renderWitness(witness) {
+export function renderWitness(witness) {
   const facts = witness.reachable
     ? [`epoch ${formatCount(witness.epoch)}`, witness.leader ? "leader" : "", witness.learner ? "learner" : "", witness.voting ? "" : "not voting"]
     : ["unreachable"];
