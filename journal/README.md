@@ -232,6 +232,8 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence trusted a check across a time in which nothing was checked](bugs/bug-fence-trusts-check-across-a-gap.md)
 - [The fence trusted a shutdown checkpoint of a server that was known to run again](bugs/bug-fence-trusts-outdated-shutdown.md)
 - [The fence passed for an asynchronous primary that answered the receiver](bugs/bug-fenced-primary-is-half-checked.md)
+- [The flush limit depended on the marker](bugs/bug-flush-limit-depends-on-the-marker.md)
+- [A receiver of another log confirmed commits after a fence](bugs/bug-two-logs-share-a-standby-name.md)
 - [The first append to a wholly trimmed log missed an override](bugs/bug-first-append-to-trimmed-log.md)
 - [The first appointment of a restored cluster recorded disks without the inherited log](bugs/bug-first-appointment-records-disk-without-inherited-log.md)
 - [The first attach refused the server whose WAL it had stored](bugs/bug-first-attach-refuses-own-server.md)

@@ -24,7 +24,7 @@ Once the commit is recycled, such a copy and the database are in the same state.
 - **`flush_lsn` lags** after a segment switch, until the next commit or marker. `write_lsn` is exact. A marker after every switch would make `archive_timeout` switch forever.
 
 A `COMMIT`, `PREPARE` or their aborts wait for the end of a unique record, so the limit delays none of them. The scanner that looks for changes of the catalog already visits each record header, and supplies the limit.
-At the start of a session the limit comes from the comparison. If that has missed a record's end, the marker that is then due confirms it.
+At the start of a session the limit comes from the comparison. It [ends after 64 segments](bugs/bug-flush-limit-depends-on-the-marker.md).
 
 The comparison used to stop after 16 MiB where the slot covered the rest. It now stops there if the server has the stored start time.
 
@@ -38,3 +38,14 @@ PostgreSQL 17's `synchronized_standby_slots` makes a logical walsender wait for 
 So the limit does not apply while the slot is listed. That admits no copy, since the slot proves nothing either way, but such a server depends on `wal_keep_size`.
 
 Tests and scripts that waited for `flush_lsn` or `restart_lsn` at a segment's end now wait for `write_lsn`.
+
+## Check by an independent model tester
+
+With `FIRST 2` and `archive_mode`, each directly after a segment switch: commits, two-phase commits, DDL, checkpoints, `pg_backup_stop`, and fast and smart shutdowns all returned, and each restart attached.
+A read-only database kept its slot through 60 switches and checkpoints under a `max_slot_wal_keep_size` of 48 segments. The user documents of 14876c23 never mention `flush_lsn`. So the design stays.
+
+A server whose slot is in `synchronized_standby_slots` can still be refused without `wal_keep_size`. Two remedies were rejected on paper.
+Counting the slot as a proof in that state would admit the diverged copy again. Following the WAL only after a delay would delay some shutdowns as long, and still fail after a longer shutdown checkpoint,
+since the receiver cannot tell the shutdown's own segment switch from one that a logical walsender awaits.
+
+The limit on a promoted standby that no receiver has reached holds: to the log, an unreachable server that was pinned at its fence is the same whether or not it has restarted since.

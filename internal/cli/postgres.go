@@ -48,6 +48,18 @@ func setReceiverNames(command *cobra.Command, flagNames ...string) {
 	}
 }
 
+// resolveReceiverNames is setReceiverNames for the flags that hold one name each, which it also checks.
+func resolveReceiverNames(command *cobra.Command, flagNames ...string) error {
+	setReceiverNames(command, flagNames...)
+	for _, name := range flagNames {
+		if value := command.Flags().Lookup(name).Value.String(); receiver.CheckName(getLogName(command), value) != nil {
+			return newUsageError("--%s is %q, expected %q: only the log default can have another, since two logs must never share it",
+				name, value, receiver.GetDefaultName(getLogName(command)))
+		}
+	}
+	return nil
+}
+
 func addReceiverNameFlags(flags *pflag.FlagSet, slot, applicationName *string) {
 	flags.StringVar(slot, "slot", "", "physical replication slot, created if missing"+receiverNameDefault)
 	flags.StringVar(applicationName, "application-name", "", "`name` to list in synchronous_standby_names"+receiverNameDefault)
@@ -73,6 +85,9 @@ The receiver keeps no state: restart it anywhere, or run a second as a spare.
 It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 		Example: `  epochlog postgres receive --dsn "host=db1 user=replicator"`,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := resolveReceiverNames(command, "slot", "application-name"); err != nil {
+				return err
+			}
 			logClient, err := openPostgresClient(command)
 			if err != nil {
 				return err
@@ -80,7 +95,6 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 			defer logClient.Close()
 			logger, stopLogger := startLogger(command.ErrOrStderr(), newTextHandler)
 			defer stopLogger()
-			setReceiverNames(command, "slot", "application-name")
 			options.Logger, options.LogName = logger, getLogName(command)
 			return receiver.Receive(command.Context(), logClient, options)
 		},

@@ -50,7 +50,9 @@ it drops a host that may have the database, whose commits then stop.`,
 		if slices.Equal(database.AcceptedNames, []string{""}) {
 			database.AcceptedNames = nil
 		}
-		setReceiverNames(command, "slot", "application-name")
+		if err := resolveReceiverNames(command, "slot", "application-name"); err != nil {
+			return err
+		}
 		if err := database.Validate(); err != nil {
 			return withExitStatus(exitUsage, err)
 		}
@@ -60,7 +62,7 @@ it drops a host that may have the database, whose commits then stop.`,
 				return err
 			}
 			if current.Database != nil {
-				keepOmittedSettings(flags, &database, current.Database)
+				keepOmittedSettings(flags, &database, current.Database, isDefaultLog(getLogName(command)))
 			}
 			return changeFlags.runChange(command, adminClient, topology.Change{Kind: topology.KindSetDatabase, Database: &database}, nil)
 		})(command, arguments)
@@ -69,7 +71,8 @@ it drops a host that may have the database, whose commits then stop.`,
 }
 
 // keepOmittedSettings copies from current each setting whose flag is not on the command line.
-func keepOmittedSettings(flags *pflag.FlagSet, next, current *topology.Database) {
+// hasFreeNames is false for a named log, whose slot and application name follow a change of its name.
+func keepOmittedSettings(flags *pflag.FlagSet, next, current *topology.Database, hasFreeNames bool) {
 	keepSetting := func(flagName string, setting *string, currentValue string) {
 		if !flags.Changed(flagName) {
 			*setting = currentValue
@@ -77,8 +80,10 @@ func keepOmittedSettings(flags *pflag.FlagSet, next, current *topology.Database)
 	}
 	keepSetting("user", &next.User, current.User)
 	keepSetting("sslmode", &next.SSLMode, current.SSLMode)
-	keepSetting("slot", &next.Slot, current.Slot)
-	keepSetting("application-name", &next.ApplicationName, current.ApplicationName)
+	if hasFreeNames {
+		keepSetting("slot", &next.Slot, current.Slot)
+		keepSetting("application-name", &next.ApplicationName, current.ApplicationName)
+	}
 	if !flags.Changed("accept-async") {
 		next.AcceptedNames = current.AcceptedNames
 	}

@@ -43,7 +43,9 @@ promote another replica, or run this command with --lift.`,
 			if command.Flags().Changed("dsn") && options.DSN == "" {
 				return newUsageError("--dsn is empty; omit it to fence without waiting for a replica")
 			}
-			setReceiverNames(command, "application-name")
+			if err := resolveReceiverNames(command, "application-name"); err != nil {
+				return err
+			}
 			logClient, err := openPostgresClient(command)
 			if err != nil {
 				return err

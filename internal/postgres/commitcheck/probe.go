@@ -169,6 +169,9 @@ func (p *Probe) readPrimary(
 		return errors.New(postmaster.Exceptions[0].Reason)
 	}
 	standbys, err := ListStandbyExceptions(ctx, queried, current.StandbyNames, receiverName, checked.Conn.PID())
+	if err == nil && len(standbys) == 0 && p.IsSource {
+		standbys, err = listForeignReceiver(ctx, view, queried, receiverName)
+	}
 	p.Exceptions = append(p.Exceptions, standbys...)
 	return err
 }

@@ -328,7 +328,7 @@ func (r *replica) hasReplayed(ctx context.Context, a *logview.View) (bool, error
 	} else if !isBehind {
 		// It may have followed another server with the same timeline.
 		shared := walformat.Position{Timeline: a.Last.Timeline, LSN: min(reached, a.Last.GetEnd().LSN)}
-		_, err := lineage.CompareWAL(ctx, a, &r.Server, shared, "")
+		_, _, err := lineage.CompareWAL(ctx, a, &r.Server, shared, "")
 		return err == nil, err
 	}
 	if r.replayedLSN >= last.End {

@@ -39,7 +39,7 @@ type MarkerWriter struct {
 }
 
 // NewMarkerWriter is for a stream that continues the log at start. The WAL since source.UniqueLSN may have a checkpoint,
-// or the end of a commit that only the marker's flush report will confirm.
+// or the end of a commit that has moved the slot past that record's start.
 func NewMarkerWriter(source *pgserver.Server, start walformat.LSN) *MarkerWriter {
 	w := &MarkerWriter{
 		format: source.Format, host: source.Host, uniqueSegment: source.GetSegmentStart(source.UniqueLSN),

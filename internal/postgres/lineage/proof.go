@@ -15,6 +15,9 @@ import (
 
 const adviceToRestore = "stop this server and restore a base backup from the log"
 
+// maxRetainedSegments is the default max_wal_size, for which a server has space.
+const maxRetainedSegments = 64
+
 // ErrUnproven means that a server's WAL neither matches the log's nor differs from it, as far as both still have it.
 var ErrUnproven = fmt.Errorf("%w: the server cannot prove that it has the log's WAL", walformat.ErrMismatch)
 
@@ -106,12 +109,23 @@ func GetFlushLimit(format walformat.Format, start, end walformat.LSN) walformat.
 	return max(format.GetSegmentStart(start)+format.SegmentBytes-1, end)
 }
 
-// CompareWAL compares the WAL backward from shared, and fails at a difference. It returns the LSN of an equal record that no two
-// servers write alike, or 0 if either side has none. Other equal WAL proves nothing, however long: two servers write it after rows of equal lengths.
+// ApplyFlushLimit returns the LSN to report as flushed. It ignores a limit that is over maxRetainedSegments behind confirmed,
+// since the slot would fill the server's disk while no marker can be committed.
+func ApplyFlushLimit(format walformat.Format, confirmed, limit walformat.LSN) walformat.LSN {
+	if confirmed <= limit || confirmed-limit > maxRetainedSegments*format.SegmentBytes {
+		return confirmed
+	}
+	return limit
+}
+
+// CompareWAL compares the WAL backward from shared, and fails at a difference. It returns the start and the end of the last equal
+// record that no two servers write alike, or 0 if either side has none.
+// Other equal WAL proves nothing, however long: two servers write it after rows of equal lengths.
 // startedAt, if not empty, is the start time of the server that has sent the log's last WAL.
 func CompareWAL(
 	ctx context.Context, a *logview.View, source *pgserver.Server, shared walformat.Position, startedAt string,
-) (uniqueLSN walformat.LSN, _ error) {
+) (uniqueStart, uniqueEnd walformat.LSN, _ error) {
+	var laterWAL []byte // It starts at to, and completes a record header that the window's end splits.
 	for to, windowBytes := shared.LSN, walformat.LSN(logview.MinComparedBytes); to > 0; windowBytes = min(4*windowBytes, logview.MaxComparedBytes) {
 		from := max(a.GetSegmentStart(to-1), (to-1)&^(windowBytes-1))
 		if last := (walformat.Position{Timeline: source.History.FindOwner(to - 1).Timeline, LSN: to - 1}); a.IsInFirstSection(last) {
@@ -123,26 +137,33 @@ func CompareWAL(
 		if errors.Is(err, logview.ErrReleasedWAL) || errors.Is(err, logview.ErrMissingWAL) {
 			break
 		} else if err != nil {
-			return 0, logview.LogError{Err: err}
+			return 0, 0, logview.LogError{Err: err}
 		}
 		// Padding proves nothing, and may differ: a standby that is promoted before it has received all of it keeps a recycled file's content.
-		if stored, to = source.TrimPadding(from, stored), from; len(stored) == 0 {
+		if stored = source.TrimPadding(from, stored); from+walformat.LSN(len(stored)) < to {
+			laterWAL = nil
+		}
+		if to = from; len(stored) == 0 {
 			continue
 		}
 		sent, err := source.ReadWAL(ctx, from, from+walformat.LSN(len(stored)))
 		switch {
 		case pgserver.HasSQLState(err, pgserver.StateUndefinedFile):
-			return 0, nil
+			return 0, 0, nil
 		case err != nil:
-			return 0, err
+			return 0, 0, err
 		case !bytes.Equal(stored, sent):
-			return 0, newDivergenceError(shared)
+			return 0, 0, newDivergenceError(shared)
 		}
-		for record := range source.ListRecords(from, stored) {
+		for record := range source.ListRecords(from, append(sent, laterWAL...)) {
 			if record.RecordType.IsUnique() {
-				return record.LSN, nil
+				uniqueStart, uniqueEnd = record.LSN, source.GetRecordEnd(record.LSN, record.Length)
 			}
 		}
+		if uniqueStart != 0 {
+			return uniqueStart, uniqueEnd, nil
+		}
+		laterWAL = stored[:min(len(stored), walformat.LongPageHeaderBytes+walformat.RecordHeaderBytes)]
 		// The start time proves the rest, so a bulk load does not delay a failover of the log by all of its WAL.
 		if shared.LSN-from >= logview.MaxComparedBytes && startedAt != "" {
 			if isSame, _ := source.HasStartTime(ctx, startedAt); isSame { // After a failure, the comparison decides.
@@ -151,5 +172,5 @@ func CompareWAL(
 			startedAt = ""
 		}
 	}
-	return 0, nil
+	return 0, 0, nil
 }

@@ -45,6 +45,8 @@ type Server struct {
 	SlotStart walformat.LSN
 	// UniqueLSN is a record near the log's end that only this server or its ancestor can have written, or 0 if none is known.
 	UniqueLSN walformat.LSN
+	// UniqueEnd is the end of that record, which may follow the log's.
+	UniqueEnd walformat.LSN
 	// maxClockOffset bounds how far the server's clock is ahead of this host's. ReadWAL sets it.
 	maxClockOffset time.Duration
 	// OnProgress, if set, is called for each message of WAL that ReadWAL receives.

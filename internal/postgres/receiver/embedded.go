@@ -43,6 +43,7 @@ type Replica interface {
 // duty is what the configuration asks of one node. It is zero if that is nothing.
 type duty struct {
 	database  *topology.Database
+	logName   string
 	isPrimary bool
 	// isCompressing follows wan_compression, which is turned off to keep sizes independent of content.
 	isCompressing bool
@@ -59,12 +60,15 @@ func findDuty(replica Replica, name string) duty {
 	if member := configuration.FindMemberByName(name); member == nil || !configuration.IsInCommitSet(member.ID) {
 		return duty{}
 	}
-	policy := &configuration.Policy
-	return duty{configuration.Database, replica.GetLocation().IsPrimary, policy.WANCompression, max(configuration.FailureTimeout, pgserver.MinEmbeddedTimeout)}
+	return duty{
+		database: configuration.Database, logName: configuration.Name, isPrimary: replica.GetLocation().IsPrimary,
+		isCompressing: configuration.Policy.WANCompression, timeout: max(configuration.FailureTimeout, pgserver.MinEmbeddedTimeout),
+	}
 }
 
 func (d duty) isEqual(other duty) bool {
-	return d.database.IsEqual(other.database) && d.isPrimary == other.isPrimary && d.isCompressing == other.isCompressing && d.timeout == other.timeout
+	return d.database.IsEqual(other.database) && d.logName == other.logName && d.isPrimary == other.isPrimary &&
+		d.isCompressing == other.isCompressing && d.timeout == other.timeout
 }
 
 // runReplica receives the WAL of the configuration's database while replica, on the node with the
@@ -108,7 +112,7 @@ func (d duty) listDSNs() (dsns []string) {
 func (d duty) receiveWAL(ctx context.Context, replica Replica, reports *reporter, logger *slog.Logger) {
 	options := ReceiveOptions{
 		Slot: d.database.Slot, ApplicationName: d.database.ApplicationName, AcceptedNames: d.database.AcceptedNames,
-		LogName: replica.GetConfiguration().Name, Logger: logger,
+		LogName: d.logName, Logger: logger,
 	}
 	r := &receiver{options: options, log: embeddedLog{replica}, reports: reports, stallTimeout: d.timeout, isCompressing: d.isCompressing}
 	for ctx.Err() == nil {

@@ -27,3 +27,13 @@ func GetDefaultName(logName string) string {
 	suffix := fmt.Sprintf("_%x", digest[:4])
 	return name[:min(len(name), maxNameBytes-len(suffix))] + suffix
 }
+
+// CheckName refuses any slot or application name for a named log but its own. With the name of another log, its receiver
+// would confirm commits that the other log lacks, also after a fence of that log. `default` may have any, as in earlier releases.
+func CheckName(logName, name string) error {
+	if expected := GetDefaultName(logName); name != expected && expected != GetDefaultName(topology.DefaultLogName) {
+		return fmt.Errorf("the slot or application name is %q, expected %q for log %s, since two logs must never share it; "+
+			"run `epochlog postgres attach` or `epochlog postgres receive` without --slot and --application-name", name, expected, logName)
+	}
+	return nil
+}

@@ -52,7 +52,7 @@ type ReceiveOptions struct {
 	AsyncTimeout time.Duration
 	// AcceptedNames lists the defaults and standbys whose commits need not wait.
 	AcceptedNames []string
-	// LogName, if set, is added to the commands that Logger's messages suggest.
+	// LogName, if set, decides Slot and ApplicationName, and is added to the commands that Logger's messages suggest.
 	LogName string
 	Logger  *slog.Logger
 }
@@ -113,6 +113,10 @@ func (r *receiver) run(ctx context.Context, dsns ...string) error {
 	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.AcceptedNames, status.IsAsyncAccepted = r.options.AcceptedNames, r.isAsyncAccepted
 	})
+	// A log that has lost its name to another, after a loss of the witnesses, is still attached under that name.
+	if err := cmp.Or(CheckName(r.options.LogName, r.options.ApplicationName), CheckName(r.options.LogName, r.options.Slot)); err != nil {
+		return err
+	}
 	for retry := (logview.RetryTimer{MaxDelay: logview.MaxRetryDelay}); ; retry.Sleep(ctx) {
 		retry.StartedAt = time.Now()
 		hosts, err := pgserver.ParseHosts(dsns, r.options.ApplicationName)

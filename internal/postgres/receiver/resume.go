@@ -27,7 +27,7 @@ func planStart(endOffset client.Offset, primary *wire.ReceiverStatus, source *pg
 		err := fmt.Errorf("the log's end has moved from offset %d to %d", primary.SavedOffset, endOffset)
 		return logview.Cursor{}, logview.LogError{Err: err}
 	}
-	source.UniqueLSN = 0
+	source.UniqueLSN, source.UniqueEnd = 0, 0
 	start := lineage.NewCursor(source, source.GetSegmentStart(cmp.Or(source.SlotStart, source.Flushed.LSN)), endOffset)
 	start.StartAfter = primary.LastCursor
 	return start, nil
@@ -47,7 +47,7 @@ func (r *receiver) planResume(ctx context.Context, a *logview.View, source *pgse
 		err = source.ReadSlot(ctx, quoteSlot(r.options.Slot))
 	}
 	if err == nil {
-		source.UniqueLSN, err = lineage.CompareWAL(ctx, a, source, shared, last.StartedAt)
+		source.UniqueLSN, source.UniqueEnd, err = lineage.CompareWAL(ctx, a, source, shared, last.StartedAt)
 	}
 	if err == nil && source.UniqueLSN == 0 {
 		err = lineage.CheckContinuation(ctx, a, source, shared)

@@ -111,8 +111,8 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 	}
 	// The log's state already has the changes that end in these pages.
 	s.scanner.Scan(s.Next.LSN-walformat.LSN(len(s.PrecedingPages)), s.PrecedingPages)
-	s.scanner.UniqueStart, s.scanner.UniqueEnd = source.UniqueLSN, 0
-	s.appendedLimit = lineage.GetFlushLimit(source.Format, source.UniqueLSN, 0)
+	s.scanner.UniqueStart, s.scanner.UniqueEnd = source.UniqueLSN, source.UniqueEnd
+	s.appendedLimit = lineage.GetFlushLimit(source.Format, source.UniqueLSN, source.UniqueEnd)
 	if s.HasPrefix {
 		s.reportSaved(s.Next.LSN, s.appendedLimit)
 	} else {
@@ -371,7 +371,7 @@ func (s *stream) sendStatus(requestReply bool) {
 		return // The connection may belong to the next stream.
 	}
 	s.confirmed = max(s.confirmed, min(s.saved, s.shared.getConfirmationLimit()))
-	flushed := min(s.confirmed, s.flushLimit)
+	flushed := lineage.ApplyFlushLimit(s.scanner.Format, s.confirmed, s.flushLimit)
 	if flushed < s.confirmed && s.isSlotAwaited.Load() {
 		flushed = s.confirmed
 	} else if flushed < s.confirmed && s.confirmed == s.awaitedLSN {

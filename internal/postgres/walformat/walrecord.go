@@ -117,9 +117,14 @@ func (f Format) SkipBytes(lsn, count LSN) LSN {
 	return lsn
 }
 
+// GetRecordEnd returns the aligned end of count bytes of records from lsn on, for which a COMMIT waits.
+func (f Format) GetRecordEnd(lsn, count LSN) LSN {
+	return (f.SkipBytes(lsn, count) + recordAlignment - 1) &^ (recordAlignment - 1)
+}
+
 // GetNextRecordLSN returns where the record starts that follows count bytes of records from lsn on.
 func (f Format) GetNextRecordLSN(lsn, count LSN) LSN {
-	lsn = (f.SkipBytes(lsn, count) + recordAlignment - 1) &^ (recordAlignment - 1)
+	lsn = f.GetRecordEnd(lsn, count)
 	return lsn + f.GetPageHeaderBytes(lsn)
 }
 
