@@ -31,11 +31,17 @@ func newArchiveCommand() *cobra.Command {
 type archiveFlags struct {
 	url, cluster, settingsPath string
 	logID                      uint64
+	// isForBackups is true if the command also reads the archive of a running cluster.
+	isForBackups bool
 }
 
 func (f *archiveFlags) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&f.cluster, "archive-cluster", "", "`ID` of the cluster, if the URL has the archives of several")
-	flags.StringVar(&f.settingsPath, "archive-settings", "", "`file` with the S3 endpoint and keys (default: the AWS_ environment variables)")
+	addArchiveSettingsFlag(flags, &f.settingsPath)
+}
+
+func addArchiveSettingsFlag(flags *pflag.FlagSet, path *string) {
+	flags.StringVar(path, "archive-settings", "", "`file` with the S3 endpoint and keys (default: the AWS_ environment variables)")
 }
 
 func (f *archiveFlags) addLogIDTo(flags *pflag.FlagSet) {
@@ -43,7 +49,7 @@ func (f *archiveFlags) addLogIDTo(flags *pflag.FlagSet) {
 }
 
 func (f *archiveFlags) validate() error {
-	if f.url == "" && (f.cluster != "" || f.settingsPath != "" || f.logID != 0) {
+	if f.url == "" && (f.cluster != "" || f.settingsPath != "" && !f.isForBackups || f.logID != 0) {
 		return newUsageError("--archive-cluster, --archive-log-id and --archive-settings need an archive's URL")
 	}
 	if _, err := os.Stat(f.settingsPath); f.settingsPath != "" && err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -34,12 +35,15 @@ Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
 	timeout := addReplyTimeoutFlag(command)
 	command.Flags().Var(&maxLag, "max-lag", "warn of an async standby that lags by more than this; 0 never warns")
 	command.Flags().Var(&certificateWarning, "certificate-warning", "warn of a certificate that expires within this time")
+	var backups backupChecker
+	backups.addFlags(command.Flags())
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *timeout <= 0 {
 			return newUsageError("--timeout must be positive")
 		}
 		options := admin.CheckOptions{MaxLag: time.Duration(maxLag), CertificateWarning: time.Duration(certificateWarning)}
+		options.CheckBackups = func(view *topology.View) []admin.Finding { return backups.listFindings(command, view) }
 		report, err := checkCluster(command, time.Duration(*timeout), options)
 		if err != nil {
 			report = admin.CheckReport{Severity: admin.SeverityUnknown, Summary: err.Error(), Findings: []admin.Finding{}}

@@ -15,6 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/basebackup"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/receiver"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/units"
 )
@@ -22,6 +23,7 @@ import (
 func newPostgresCommand() *cobra.Command {
 	command := &cobra.Command{Use: "postgres", Short: "Keep a PostgreSQL database's WAL in the log, and restore from it"}
 	command.AddCommand(newPostgresAttachCommand(), newPostgresDetachCommand(), newPostgresDemoCommand(), newPostgresWrapCommand())
+	command.AddCommand(newPostgresBackupCommand())
 	command.AddCommand(newPostgresReceiveCommand(), newPostgresServeCommand(), newPostgresRestoreCommand(), newPostgresRestoreWALCommand(), newPostgresFenceCommand(), newPostgresTrimCommand())
 	return command
 }
@@ -134,24 +136,33 @@ func hideDSNInUsageErrors(command *cobra.Command) {
 func newPostgresTrimCommand() *cobra.Command {
 	source := logview.Source{Timeout: 30 * time.Second}
 	var isDryRun bool
+	var backupID, settingsPath string
 	command := &cobra.Command{
-		Use:   "trim BACKUP_DIRECTORY",
+		Use:   "trim BACKUP_DIRECTORY | --backup ID",
 		Short: "Discard the WAL before a base backup",
 		Long: `Discard the WAL before the base backup that pg_basebackup wrote to
-BACKUP_DIRECTORY, as plain files or tar archives. Older backups can no longer be
-restored afterwards.
+BACKUP_DIRECTORY, as plain files or tar archives, or before a backup in the archive.
+Older backups can be restored afterwards only while the log's archive has their WAL.
 
 It first reads the whole backup, and refuses unless every file matches the
 manifest, the backup's database wrote this log, and the log holds the WAL up to
 the backup's end. It asks for confirmation only at a terminal.`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if (len(arguments) == 0) == (backupID == "") {
+				return newUsageError("name one backup, as BACKUP_DIRECTORY or with --backup")
+			}
 			logClient, err := openPostgresClient(command)
 			if err != nil {
 				return err
 			}
 			defer logClient.Close()
-			plan, err := basebackup.PlanTrim(command.Context(), logClient, source, arguments[0])
+			var plan basebackup.TrimPlan
+			if backupID == "" {
+				plan, err = basebackup.PlanTrim(command.Context(), logClient, source, arguments[0])
+			} else {
+				plan, err = planStoredTrim(command, logClient, restore.Options{Source: source, ArchiveSettingsPath: settingsPath}, backupID)
+			}
 			if errors.Is(err, walformat.ErrMismatch) || errors.Is(err, basebackup.ErrInvalidBackup) || errors.Is(err, logview.ErrReleasedWAL) {
 				return withExitStatus(exitRefused, err)
 			} else if err != nil {
@@ -179,6 +190,8 @@ the backup's end. It asks for confirmation only at a terminal.`,
 			})
 		},
 	}
+	command.Flags().StringVar(&backupID, "backup", "", "`ID` of a backup in the archive, or latest")
+	addArchiveSettingsFlag(command.Flags(), &settingsPath)
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "show the offset and change nothing")
 	command.Flags().Var((*units.Duration)(&source.Timeout), "timeout", "fail when the cluster does not answer, or the log does not reach the backup's end, for this long")
 	addYesFlag(command)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -80,7 +81,7 @@ func (f *walSourceFlags) formatRestoreCommand(command *cobra.Command) ([]string,
 		arguments = append(arguments, "--"+logFlag+"="+name)
 	}
 	f.flags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Changed {
+		if flag.Changed && (f.archive.url != "" || flag.Name != "archive-settings") { // A cluster's nodes read the archive themselves.
 			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
 		}
 	})
@@ -89,66 +90,99 @@ func (f *walSourceFlags) formatRestoreCommand(command *cobra.Command) ([]string,
 
 func newPostgresRestoreCommand() *cobra.Command {
 	var options restore.RecoveryOptions
+	var stored storedRestoreFlags
 	source := walSourceFlags{options: &options.Options}
 	command := &cobra.Command{
-		Use:   "restore BACKUP_DIRECTORY DATA_DIRECTORY",
+		Use:   "restore [BACKUP_DIRECTORY] DATA_DIRECTORY",
 		Short: "Recover a base backup from the log",
-		Long: `Copy the base backup in BACKUP_DIRECTORY, plain or tar, to the empty DATA_DIRECTORY,
-and replay the log in it, to its end or to a target. Run it as PostgreSQL's user.
+		Long: `Copy a base backup to the empty DATA_DIRECTORY, and replay the log in it, to its end
+or to a target. Run it as PostgreSQL's user. The backup is the newest in the log's
+archive that precedes the target, or the plain or tar backup in BACKUP_DIRECTORY.
 
-It checks each file against the backup's manifest, and only reads the backup and the
+It checks the backup while it copies it, and only reads the backup and the
 log. It ignores the recovery settings that the backup has, and leaves none behind.
 The result is a database that is shut down: start it as usual.
 
 The exit status is 3 if nothing was restored. After status 1 the directory cannot
 be started, and repeating the command continues the replay.`,
-		Example: `  epochlog postgres restore /backups/monday /var/lib/postgresql/restored --site east
-  epochlog postgres restore /backups/monday restored --target-time '2027-01-08 09:30:00+01'`,
-		Args: cobra.ExactArgs(2),
+		Example: `  epochlog postgres restore /var/lib/postgresql/restored --site east
+  epochlog postgres restore restored --target-time '2027-01-08 09:30:00+01' --dry-run
+  epochlog postgres restore reports --standby --stream-from pg-serve:5433
+  epochlog postgres restore /backups/monday restored`,
+		Args: cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			options.BackupDirectory, options.DataDirectory = arguments[0], arguments[1]
-			if options.BackupDirectory == "" || options.DataDirectory == "" || command.Flags().Changed("target-name") && options.TargetName == "" {
+			options.DataDirectory, source.archive.isForBackups = arguments[len(arguments)-1], len(arguments) == 1
+			if len(arguments) == 2 {
+				options.BackupDirectory = arguments[0]
+			}
+			if slices.Contains(arguments, "") || command.Flags().Changed("target-name") && options.Target.Name == "" {
 				return newUsageError("BACKUP_DIRECTORY, DATA_DIRECTORY and --target-name must not be empty")
+			}
+			if err := stored.applyTo(command, &options); err != nil {
+				return err
 			}
 			if options.RestoreCommand, err = source.formatRestoreCommand(command); err != nil {
 				return err
 			}
 			return source.runWithLog(command, func(logClient *client.Client) error {
-				recovery, err := restore.RecoverBackup(command.Context(), logClient, options)
-				if errors.Is(err, restore.ErrNotRestored) {
-					return withExitStatus(exitRefused, err)
-				} else if err != nil {
-					return err
+				if options.BackupDirectory == "" {
+					return stored.runRestore(command, logClient, options)
 				}
-				return printReport(command, recovery, func(output io.Writer) {
-					writeRecovery(command, output, recovery, options.AllowStale, options.ArchiveURL != "")
-				})
+				recovery, err := restore.RecoverBackup(command.Context(), logClient, options)
+				return reportRecovery(command, options, recovery, err)
 			})
 		},
 	}
 	flags := command.Flags()
 	source.addTo(flags)
+	stored.addTo(flags)
+	flags.BoolVar(&options.IsStandby, "standby", false, "replay nothing, and leave a hot standby that follows the log")
 	flags.Func("target-time", "keep the commits up to this `time`, which needs a zone", func(text string) (err error) {
-		if options.TargetTime, err = restore.ParseTimestamp(text, nil); err == nil && options.TargetTime.IsZero() { // It would mean no target.
+		if options.Target.Time, err = restore.ParseTimestamp(text, nil); err == nil && options.Target.Time.IsZero() { // It would mean no target.
 			return errors.New("that time is before any commit")
 		}
 		return err
 	})
-	flags.StringVar(&options.TargetName, "target-name", "", "stop at the restore point with this `name`")
+	flags.StringVar(&options.Target.Name, "target-name", "", "stop at the restore point with this `name`")
 	flags.Func("target-lsn", "stop after the record at this `LSN`", func(text string) (err error) {
-		if options.TargetLSN, err = pglogrepl.ParseLSN(text); err != nil || options.TargetLSN == 0 {
+		if options.Target.LSN, err = pglogrepl.ParseLSN(text); err != nil || options.Target.LSN == 0 {
 			return errors.New("expected an LSN such as 0/3000060")
 		}
 		return nil
 	})
-	command.MarkFlagsMutuallyExclusive("target-time", "target-name", "target-lsn")
-	flags.Uint32Var((*uint32)(&options.TargetTimeline), "target-timeline", 0, "follow the timeline with this `number` instead of the latest")
+	command.MarkFlagsMutuallyExclusive("target-time", "target-name", "target-lsn", "standby")
+	flags.Uint32Var((*uint32)(&options.Target.Timeline), "target-timeline", 0,
+		"follow the timeline with this `number` instead of the latest")
+	command.MarkFlagsMutuallyExclusive("standby", "target-timeline")
 	flags.StringToStringVar(&options.Tablespaces, "tablespace", nil, "restore a tablespace elsewhere than in DATA_DIRECTORY/tablespaces, as `OID=DIRECTORY`; repeatable")
 	flags.BoolVar(&options.AllowUnverifiedBackup, "allow-unverified-backup", false, "accept a standby's backup without its WAL; the rows are wrong if that standby has followed a copy of the database")
-	flags.StringVar(&options.BinaryDirectory, "bin-directory", "", "`directory` of PostgreSQL's programs (default: the backup's version on PATH, or in Debian's or the PGDG's packages)")
-	flags.StringArrayVar(&options.Settings, "setting", nil, "parameter for the replay only, as `NAME=VALUE`, such as a smaller shared_buffers; repeatable")
+	addReplayFlags(flags, &options)
+	command.MarkFlagsMutuallyExclusive("standby", "setting")
 	addJSONFlag(command)
 	return command
+}
+
+func addReplayFlags(flags *pflag.FlagSet, options *restore.RecoveryOptions) {
+	flags.StringVar(&options.BinaryDirectory, "bin-directory", "",
+		"`directory` of PostgreSQL's programs (default: the backup's version on PATH, or in Debian's or the PGDG's packages)")
+	flags.StringArrayVar(&options.Settings, "setting", nil,
+		"parameter for the replay only, as `NAME=VALUE`, such as a smaller shared_buffers; repeatable")
+}
+
+func reportRecovery(command *cobra.Command, options restore.RecoveryOptions, recovery restore.Recovery, err error) error {
+	if errors.Is(err, restore.ErrNotRestored) {
+		return withExitStatus(exitRefused, err)
+	} else if err != nil {
+		return err
+	}
+	return printReport(command, recovery, func(output io.Writer) {
+		if recovery.IsStandby {
+			fmt.Fprintf(output, "The standby in %s follows the log from %s on timeline %d when you start it.\n",
+				recovery.Directory, recovery.LSN, recovery.Timeline)
+			return
+		}
+		writeRecovery(command, output, recovery, options.AllowStale, options.ArchiveURL != "")
+	})
 }
 
 func writeRecovery(command *cobra.Command, output io.Writer, recovery restore.Recovery, isStale, isFromArchive bool) {

@@ -17,13 +17,14 @@ var concernsLog = map[string]bool{
 	"archive show": true, "archive release": true,
 	"postgres attach": true, "postgres detach": true, "postgres fence": true, "postgres receive": true, "postgres restore": true,
 	"postgres restore-wal": true, "postgres serve": true, "postgres trim": true, "postgres wrap": true,
+	"postgres backup create": true, "postgres backup list": true, "postgres backup verify": true, "postgres backup delete": true,
 }
 
 // ConcernsLog reports whether command, such as "policy set", acts on one log instead of the cluster.
 func ConcernsLog(command string) bool { return concernsLog[command] }
 
-// commandPattern matches a command's first two words, and then its arguments: up to a quote or the end of the clause.
-var commandPattern = regexp.MustCompile("\\bepochlog ([a-z][a-z-]*)( [a-z][a-z-]*)?([^`';\n]*)")
+// commandPattern matches a command's name, and then its arguments: up to a quote or the end of the clause.
+var commandPattern = regexp.MustCompile("\\bepochlog ([a-z][a-z-]*)( backup [a-z]+| [a-z][a-z-]*)?([^`';\n]*)")
 
 // AddLogFlag inserts --log into each command in text that concerns a log and names none. An empty logName changes nothing.
 func AddLogFlag(text, logName string) string {

@@ -32,6 +32,8 @@ type CheckOptions struct {
 	// Context and ClientCertificateExpiry, if set, are the caller's own.
 	Context                 *config.Context
 	ClientCertificateExpiry time.Time
+	// CheckBackups, if set, returns the findings of a log that only the archive can give. It is called concurrently.
+	CheckBackups func(*topology.View) []Finding
 }
 
 // CheckReport is a verdict for a monitoring system.
@@ -52,6 +54,9 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 		findings.checkContext(status.Configuration, options.Context)
 	}
 	findings.checkLog(status, options.MaxLag)
+	if options.CheckBackups != nil && status.Writable { // Otherwise it would wait for the primary.
+		findings = append(findings, options.CheckBackups(status.Configuration)...)
+	}
 	addLogFlagsToFindings(status.hintLogName, findings)
 	summary := fmt.Sprintf("%s accepts writes in epoch %d, with %d data nodes and %d witnesses",
 		status.Primary, status.Epoch, len(status.Members), len(status.Witnesses))

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -98,11 +100,24 @@ func (s *LogStatuses) hasOnlyDefault() bool {
 	return len(s.Logs) == 1 && s.Logs[0].LogID == ids.DefaultLog && len(s.findings) == 0
 }
 
+// maxConcurrentBackupChecks bounds the calls of CheckOptions.CheckBackups, which wait for the store.
+const maxConcurrentBackupChecks = 16
+
 func checkLogs(statuses *LogStatuses, options CheckOptions) CheckReport {
 	merger := newFindingMerger(statuses)
+	reports := make([]CheckReport, len(statuses.Logs))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentBackupChecks)
+	for index, status := range statuses.Logs {
+		group.Go(func() error {
+			reports[index] = CheckStatus(status, options)
+			return nil
+		})
+	}
+	_ = group.Wait() // No function fails.
 	var names []string
-	for _, status := range statuses.Logs {
-		merger.addFindings(status, CheckStatus(status, options).Findings)
+	for index, status := range statuses.Logs {
+		merger.addFindings(status, reports[index].Findings)
 		names = append(names, status.Log)
 	}
 	return gradeFindings(merger.listFindings(), "writes are accepted by "+describeLogs(names))

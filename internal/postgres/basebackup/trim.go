@@ -39,10 +39,16 @@ func PlanTrim(ctx context.Context, logClient *client.Client, source logview.Sour
 	if err != nil {
 		return TrimPlan{}, err
 	}
-	a, err := waitForBackupEnd(ctx, logClient, source, b)
+	return PlanTrimBefore(ctx, logClient, source, b)
+}
+
+// PlanTrimBefore is PlanTrim for a backup whose files are verified.
+func PlanTrimBefore(ctx context.Context, logClient *client.Client, source logview.Source, b *Backup) (TrimPlan, error) {
+	a, err := WaitForBackupEnd(ctx, logClient, source, b)
 	if err != nil {
 		return TrimPlan{}, err
 	}
+	firstOffset := a.FirstOffset // A read of earlier WAL extends the view into the archive.
 	// Recovery reads whole segments, and the first may begin on an ancestor.
 	from := a.GetSegmentStart(b.getStart().LSN)
 	needed := walformat.Position{Timeline: a.History.FindOwner(from).Timeline, LSN: from}
@@ -59,12 +65,13 @@ func PlanTrim(ctx context.Context, logClient *client.Client, source logview.Sour
 	if err != nil {
 		return TrimPlan{}, err
 	}
-	return TrimPlan{Offset: offset, RecordCount: uint64(offset - a.FirstOffset), Timeline: needed.Timeline, LSN: needed.LSN.String()}, nil
+	recordCount := uint64(offset - min(offset, firstOffset))
+	return TrimPlan{Offset: offset, RecordCount: recordCount, Timeline: needed.Timeline, LSN: needed.LSN.String()}, nil
 }
 
-// waitForBackupEnd opens the archive once it reaches the end of a backup that is
+// WaitForBackupEnd opens the archive once it reaches the end of a backup that is
 // on its history. pg_basebackup returns without waiting for the receiver.
-func waitForBackupEnd(ctx context.Context, logClient *client.Client, source logview.Source, b *Backup) (*logview.View, error) {
+func WaitForBackupEnd(ctx context.Context, logClient *client.Client, source logview.Source, b *Backup) (*logview.View, error) {
 	for deadline := time.Now().Add(source.Timeout); ; wait.Sleep(ctx, catchUpPollInterval) {
 		a, err := logview.OpenView(ctx, logClient, source)
 		if err != nil {

@@ -100,10 +100,15 @@ func runReplica(ctx context.Context, replica Replica, name string, logger *slog.
 }
 
 // listDSNs leaves the password and the TLS files to libpq's environment variables and default paths.
-func (d duty) listDSNs() (dsns []string) {
-	parameters := url.Values{"sslmode": {d.database.SSLMode}, "wal_sender_timeout": {fmt.Sprint(d.timeout.Milliseconds())}}
-	for _, host := range d.database.Hosts {
-		dsn := url.URL{Scheme: "postgres", User: url.User(d.database.User), Host: host, Path: "replication", RawQuery: parameters.Encode()}
+func (d duty) listDSNs() []string {
+	return ListDSNs(d.database, url.Values{"wal_sender_timeout": {fmt.Sprint(d.timeout.Milliseconds())}})
+}
+
+// ListDSNs returns a connection string with parameters, to which it adds sslmode, for each host of an attached database.
+func ListDSNs(database *topology.Database, parameters url.Values) (dsns []string) {
+	parameters.Set("sslmode", database.SSLMode)
+	for _, host := range database.Hosts {
+		dsn := url.URL{Scheme: "postgres", User: url.User(database.User), Host: host, Path: "replication", RawQuery: parameters.Encode()}
 		dsns = append(dsns, dsn.String())
 	}
 	return dsns

@@ -80,9 +80,14 @@ func (e extractor) extractBackup(ctx context.Context, backupDirectory string) (*
 	if err != nil {
 		return nil, err
 	}
+	return b, e.finishCopy(b)
+}
+
+// finishCopy writes pg_control last.
+func (e extractor) finishCopy(b *basebackup.Backup) (err error) {
 	for oid := range e.tablespaces {
 		if !datadir.HasFile(filepath.Join(e.directory, datadir.TablespaceLinkDirectory), oid) {
-			return nil, fmt.Errorf("the backup has no tablespace with the OID %s", oid)
+			return fmt.Errorf("the backup has no tablespace with the OID %s", oid)
 		}
 	}
 	for _, name := range requiredDirectories {
@@ -91,9 +96,9 @@ func (e extractor) extractBackup(ctx context.Context, backupDirectory string) (*
 	err = errors.Join(err, removeInheritedSettings(e.directory),
 		os.WriteFile(filepath.Join(e.directory, datadir.RecoverySignalName), nil, 0o600))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return b, os.WriteFile(filepath.Join(e.directory, datadir.ControlPath), b.Control, 0o600)
+	return os.WriteFile(filepath.Join(e.directory, datadir.ControlPath), b.Control, 0o600)
 }
 
 func (e extractor) copyFile(file basebackup.BackupFile, verify func(basebackup.BackupFile) error) error {

@@ -77,10 +77,15 @@ func (o *RecoveryOptions) ensureKeptWAL(ctx context.Context, a *logview.View) er
 	}
 	setting := formatKeptWALSetting(a.SegmentBytes)
 	o.Report("Adding %s to %s, since the database kept fewer than %d segments.", setting, datadir.AutoConfigurationName, minKeptSegmentCount)
-	path := filepath.Join(o.DataDirectory, datadir.AutoConfigurationName)
+	return appendSettings(o.DataDirectory, setting)
+}
+
+// appendSettings adds lines to the postgresql.auto.conf of directory.
+func appendSettings(directory string, lines ...string) error {
+	path := filepath.Join(directory, datadir.AutoConfigurationName)
 	content, err := os.ReadFile(path)
 	if err = datadir.IgnoreNotExist(err); err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(content, "\n"+setting+"\n"...), 0o600)
+	return os.WriteFile(path, append(content, "\n"+strings.Join(lines, "\n")+"\n"...), 0o600)
 }

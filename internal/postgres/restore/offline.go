@@ -33,12 +33,19 @@ type offlineLog struct {
 	first, end client.Offset
 }
 
+func (o *Options) getStoreOptions() objectarchive.StoreOptions {
+	return objectarchive.StoreOptions{SettingsPath: o.ArchiveSettingsPath, Timeout: o.Timeout}
+}
+
+func (o *Options) openSnapshot(ctx context.Context) (*objectarchive.Snapshot, error) {
+	selector := objectarchive.Selector{Cluster: o.Cluster, Name: o.LogName, ID: o.ArchiveLogID}
+	return objectarchive.OpenSnapshot(ctx, o.ArchiveURL, o.getStoreOptions(), selector)
+}
+
 // openOffline opens the archived WAL. If that does not reach back to start, which is where a recovery
 // begins or nil, or if its end cannot be read, it opens the newest earlier part that can serve the recovery.
 func (o *Options) openOffline(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error) {
-	storeOptions := objectarchive.StoreOptions{SettingsPath: o.ArchiveSettingsPath, Timeout: o.Timeout}
-	selector := objectarchive.Selector{Cluster: o.Cluster, Name: o.LogName, ID: o.ArchiveLogID}
-	snapshot, err := objectarchive.OpenSnapshot(ctx, o.ArchiveURL, storeOptions, selector)
+	snapshot, err := o.openSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -80,7 +80,7 @@ func (p *postmaster) writeConfiguration(ctx context.Context, temporaryDirectory 
 	for _, match := range controlSettingPattern.FindAllStringSubmatch(string(control), -1) {
 		fmt.Fprintf(&content, "%s = %s\n", controlSettingNames.Replace(match[1]), match[2])
 	}
-	fmt.Fprintf(&content, "include_if_exists '%s'\n", strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(filepath.Join(p.dataDirectory, datadir.ConfigurationName)))
+	fmt.Fprintf(&content, "include_if_exists %s\n", quoteSetting(filepath.Join(p.dataDirectory, datadir.ConfigurationName)))
 	path, accessPath := filepath.Join(temporaryDirectory, datadir.ConfigurationName), filepath.Join(temporaryDirectory, "pg_hba.conf")
 	return []string{
 		"external_pid_file=" + filepath.Join(temporaryDirectory, "pid"), "config_file=" + path, "hba_file=" + accessPath, "ident_file=/dev/null", `unix_socket_directories="` + temporaryDirectory + `"`,

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/postgres/backup"
 	"github.com/epochlog/epochlog/internal/postgres/basebackup"
 	"github.com/epochlog/epochlog/internal/postgres/datadir"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
@@ -33,15 +34,17 @@ var ErrNotRestored = errors.New("nothing was restored")
 type RecoveryOptions struct {
 	// Options selects the WAL. Its DataDirectory receives the database.
 	Options
+	// BackupDirectory holds the backup, unless RecoverStoredBackup has set stored.
 	BackupDirectory string
+	stored          *storedBackup
+	// isDrill is true if the caller removes the directory, so that a failure needs no way to continue.
+	isDrill bool
 	// RestoreCommand is the command line of restore-wal for the same WAL, without FILE and PATH.
 	RestoreCommand []string
-	// At most one of these is set. Without any, the recovery replays the whole log.
-	TargetTime time.Time
-	TargetName string
-	TargetLSN  walformat.LSN
-	// TargetTimeline is the timeline to follow, or 0 for the latest.
-	TargetTimeline walformat.Timeline
+	Target         backup.Target
+	// IsStandby leaves a standby that has not started, instead of replaying the log. PrimaryConnInfo, if set, is where it streams from.
+	IsStandby       bool
+	PrimaryConnInfo string
 	// Tablespaces maps an OID to a directory. Others are restored within DataDirectory.
 	Tablespaces map[string]string
 	// AllowUnverifiedBackup accepts the backup of a standby without its WAL.
@@ -55,6 +58,10 @@ type RecoveryOptions struct {
 // Recovery says where a recovery ended.
 type Recovery struct {
 	Directory string `json:"directory"`
+	// Backup is the ID of the backup, if that came from the archive.
+	Backup string `json:"backup,omitempty"`
+	// IsStandby is true if nothing was replayed. Timeline and LSN are then the backup's start.
+	IsStandby bool `json:"is_standby,omitempty"`
 	// Timeline and LSN are the end of the WAL that was replayed. The database continues on NewTimeline.
 	Timeline    walformat.Timeline `json:"timeline"`
 	LSN         string             `json:"lsn"`
@@ -66,20 +73,20 @@ type Recovery struct {
 }
 
 func (o *RecoveryOptions) hasTarget() bool {
-	return !o.TargetTime.IsZero() || o.TargetName != "" || o.TargetLSN != 0
+	return !o.Target.Time.IsZero() || o.Target.Name != "" || o.Target.LSN != 0
 }
 
 func (o *RecoveryOptions) listTargetSettings() (settings []string) {
 	switch {
-	case !o.TargetTime.IsZero():
-		settings = append(settings, targetTimeName+"="+o.TargetTime.UTC().Format(timestampLayout))
-	case o.TargetName != "":
-		settings = append(settings, "recovery_target_name="+o.TargetName)
-	case o.TargetLSN != 0:
-		settings = append(settings, "recovery_target_lsn="+o.TargetLSN.String())
+	case !o.Target.Time.IsZero():
+		settings = append(settings, targetTimeName+"="+o.Target.Time.UTC().Format(timestampLayout))
+	case o.Target.Name != "":
+		settings = append(settings, "recovery_target_name="+o.Target.Name)
+	case o.Target.LSN != 0:
+		settings = append(settings, "recovery_target_lsn="+o.Target.LSN.String())
 	}
-	if o.TargetTimeline != 0 {
-		settings = append(settings, fmt.Sprint(targetTimelineName, "=", o.TargetTimeline))
+	if o.Target.Timeline != 0 {
+		settings = append(settings, fmt.Sprint(targetTimelineName, "=", o.Target.Timeline))
 	}
 	return settings
 }
@@ -105,12 +112,15 @@ func RecoverBackup(ctx context.Context, logClient *client.Client, options Recove
 	} else if err := options.prepareCopy(ctx, logClient, output); err != nil {
 		return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
 	}
+	if options.IsStandby {
+		return options.prepareStandby(output)
+	}
 	// The file is absent during the replay, so that it proves that no other command is at work, and that the copy is durable.
 	if err := datadir.IgnoreNotExist(os.Remove(resumePath)); err != nil {
 		return Recovery{}, err
 	}
 	recovery, err := options.replayLog(ctx, logClient)
-	if errors.Is(err, ErrNotRestored) {
+	if errors.Is(err, ErrNotRestored) || err != nil && options.isDrill {
 		return Recovery{}, errors.Join(err, clearDirectories(output.listRoots()))
 	} else if err != nil {
 		if saveErr := syncFileSystems(output.listRoots()); saveErr != nil {
@@ -127,9 +137,9 @@ func (o *RecoveryOptions) checkRequest() (string, error) {
 	if os.Geteuid() == 0 {
 		return "", errors.New("PostgreSQL does not run as root; run this command as the user that will run the database")
 	}
-	listed, err := basebackup.ReadManifest(o.BackupDirectory)
+	backupID, err := o.identifyBackup()
 	if err != nil {
-		return "", fmt.Errorf("%s is %w: %w", o.BackupDirectory, basebackup.ErrInvalidBackup, err)
+		return "", err
 	}
 	if o.ArchiveURL != "" && !o.AllowStale && !o.hasTarget() {
 		return "", errArchiveEnd
@@ -139,7 +149,27 @@ func (o *RecoveryOptions) checkRequest() (string, error) {
 			return "", fmt.Errorf("--setting %q must have the form NAME=VALUE, and not be a parameter of the recovery itself", setting)
 		}
 	}
-	return fmt.Sprintf("version 1\nbackup %s\ntarget %q\n", listed.Checksum, o.listTargetSettings()), nil
+	return fmt.Sprintf("version 1\nbackup %s\ntarget %q\n", backupID, o.listTargetSettings()), nil
+}
+
+func (o *RecoveryOptions) identifyBackup() (string, error) {
+	if o.stored != nil {
+		return o.stored.backup.ID, nil
+	}
+	listed, err := basebackup.ReadManifest(o.BackupDirectory)
+	if err != nil {
+		return "", fmt.Errorf("%s is %w: %w", o.BackupDirectory, basebackup.ErrInvalidBackup, err)
+	}
+	return listed.Checksum, nil
+}
+
+func (o *RecoveryOptions) copyBackup(ctx context.Context, output extractor) (*basebackup.Backup, error) {
+	if o.stored != nil {
+		o.Report("Fetching backup %s to %s.", o.stored.backup.ID, output.directory)
+		return output.extractStoredBackup(ctx, o.stored)
+	}
+	o.Report("Copying %s to %s.", o.BackupDirectory, output.directory)
+	return output.extractBackup(ctx, o.BackupDirectory)
 }
 
 // prepareCopy leaves the directories empty if it fails.
@@ -154,7 +184,7 @@ func (o *RecoveryOptions) prepareCopy(ctx context.Context, logClient *client.Cli
 			return fmt.Errorf("%s holds an incomplete recovery of another backup, or to another target; delete it first", root)
 		case slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != "lost+found" }):
 			return fmt.Errorf("%s is not empty", root)
-		case isWithin(datadir.ResolvePath(o.BackupDirectory), root):
+		case o.stored == nil && isWithin(datadir.ResolvePath(o.BackupDirectory), root):
 			return fmt.Errorf("%s is within the backup", root)
 		case slices.Contains(roots[:index], root):
 			return fmt.Errorf("%s is named twice", root)
@@ -173,8 +203,7 @@ func (o *RecoveryOptions) prepareCopy(ctx context.Context, logClient *client.Cli
 	if err := os.Mkdir(filepath.Join(output.directory, "global"), 0o700); err != nil {
 		return err
 	}
-	o.Report("Copying %s to %s.", o.BackupDirectory, output.directory)
-	b, err := output.extractBackup(ctx, o.BackupDirectory)
+	b, err := o.copyBackup(ctx, output)
 	var a *logview.View
 	if err == nil {
 		a, err = openDatabaseArchive(ctx, logClient, &o.Options)
@@ -213,7 +242,7 @@ func (o *RecoveryOptions) checkOrigin(ctx context.Context, a *logview.View, b *b
 	if err := basebackup.CheckBackupOrigin(ctx, a, line, b); err != nil {
 		return err
 	}
-	if err := checkAncestor(ctx, a, b.GetEnd(), cmp.Or(o.TargetTimeline, a.Last.Timeline)); err != nil {
+	if err := checkAncestor(ctx, a, b.GetEnd(), cmp.Or(o.Target.Timeline, a.Last.Timeline)); err != nil {
 		return err
 	}
 	return o.checkTarget(ctx, a, b)
@@ -223,15 +252,15 @@ func (o *RecoveryOptions) checkOrigin(ctx context.Context, a *logview.View, b *b
 // later rows. It refuses by itself a target between that checkpoint and the backup's end.
 func (o *RecoveryOptions) checkTarget(ctx context.Context, a *logview.View, b *basebackup.Backup) error {
 	start := b.Start
-	if o.TargetLSN != 0 && o.TargetLSN <= start.LSN {
-		return fmt.Errorf("--target-lsn %s is before the backup, which has the WAL up to %s applied; use an older backup", o.TargetLSN, start.LSN)
-	} else if o.TargetTime.IsZero() || !mayFollow(start, o.TargetTime) {
+	if o.Target.LSN != 0 && o.Target.LSN <= start.LSN {
+		return fmt.Errorf("--target-lsn %s is before the backup, which has the WAL up to %s applied; use an older backup", o.Target.LSN, start.LSN)
+	} else if o.Target.Time.IsZero() || !mayFollow(start, o.Target.Time) {
 		return nil
 	}
 	committedBy, err := findLastCommitTime(ctx, a, start)
-	if err == nil && o.TargetTime.Before(committedBy) {
+	if err == nil && o.Target.Time.Before(committedBy) {
 		err = fmt.Errorf("--target-time %s is before the backup, which has the transactions up to %s; use an older backup",
-			o.TargetTime.UTC().Format(timestampLayout), committedBy.UTC().Format(timestampLayout))
+			o.Target.Time.UTC().Format(timestampLayout), committedBy.UTC().Format(timestampLayout))
 	}
 	return err
 }
@@ -250,6 +279,14 @@ func checkAncestor(ctx context.Context, a *logview.View, backupEnd walformat.Pos
 	return nil
 }
 
+func (o *RecoveryOptions) formatRestoreCommand() string {
+	var words []string
+	for _, argument := range o.RestoreCommand {
+		words = append(words, strings.ReplaceAll(datadir.ShellQuote(argument), "%", "%%"))
+	}
+	return RestoreCommandPrefix + strings.Join(words, " ") + " %f %p"
+}
+
 // replayLog fails with ErrNotRestored if the result must not be used.
 func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Client) (Recovery, error) {
 	version, err := os.ReadFile(filepath.Join(o.DataDirectory, "PG_VERSION"))
@@ -264,12 +301,8 @@ func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Clien
 	if err != nil {
 		return Recovery{}, err
 	}
-	var words []string
-	for _, argument := range o.RestoreCommand {
-		words = append(words, strings.ReplaceAll(datadir.ShellQuote(argument), "%", "%%"))
-	}
 	targets := o.listTargetSettings()
-	settings := slices.Concat(o.Settings, targets, []string{"restore_command=" + RestoreCommandPrefix + strings.Join(words, " ") + " %f %p"})
+	settings := slices.Concat(o.Settings, targets, []string{"restore_command=" + o.formatRestoreCommand()})
 	server := postmaster{binaryDirectory, o.DataDirectory, settings, o.Report, a.SegmentBytes}
 	o.Report("Replaying the log, which ends at %s.", a.Last.GetEnd())
 	lastCommitTime, err := server.runRecovery(ctx)
@@ -287,7 +320,7 @@ func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Clien
 	}
 	// PostgreSQL takes any WAL that does not continue its own for the end. A later timeline is that of a failover since the start.
 	if err == nil && !o.hasTarget() && end.Timeline <= a.Last.Timeline {
-		if err = checkReplayed(ctx, a, end, cmp.Or(o.TargetTimeline, a.Last.Timeline), walformat.DefaultPageBytes); err != nil {
+		if err = checkReplayed(ctx, a, end, cmp.Or(o.Target.Timeline, a.Last.Timeline), walformat.DefaultPageBytes); err != nil {
 			err = fmt.Errorf("the recovery is incomplete: %w", err)
 		}
 	}

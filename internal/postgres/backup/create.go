@@ -1,0 +1,167 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/postgres/basebackup"
+	"github.com/epochlog/epochlog/internal/postgres/lineage"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
+)
+
+const applicationName = "epochlog backup"
+
+// CreateOptions configures Create.
+type CreateOptions struct {
+	// DSNs name the servers that may be the database's primary.
+	DSNs               []string
+	IsCheckpointSpread bool
+	JobCount           int
+	// Timeout bounds each wait for the cluster, and that for the backup's WAL.
+	Timeout  time.Duration
+	Progress Progress
+	// OnStage takes the name of each step that has no Progress.
+	OnStage func(string)
+}
+
+// Create stores a base backup of the server that the log follows, and returns once the log has saved its WAL.
+// After a failure, it deletes what it has stored.
+func (r *Repository) Create(ctx context.Context, logClient *client.Client, options CreateOptions) (*Backup, error) {
+	server, err := r.connect(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	b := r.newBackup(time.Now())
+	b.ServerVersion = server.Conn.ParameterStatus("server_version")
+	options.OnStage("Waiting for a checkpoint")
+	if err = r.storeParts(ctx, server, b, options); err == nil {
+		options.OnStage("Waiting for the log to save the backup's WAL")
+		err = r.complete(ctx, logClient, b, options.Timeout)
+	}
+	if err != nil {
+		cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.Timeout)
+		defer cancel()
+		if r.deleteObjects(cleanupCtx, b) != nil {
+			err = fmt.Errorf("%w; to remove its objects, run `epochlog postgres backup delete %s`", err, b.ID)
+		}
+		return nil, err
+	}
+	return b, nil
+}
+
+// connect returns the first primary whose WAL the log has. That spares a long copy of another server, which complete would refuse.
+func (r *Repository) connect(ctx context.Context, options CreateOptions) (*pgserver.Server, error) {
+	a, err := r.OpenWAL(ctx, nil)
+	if errors.Is(err, logview.ErrEmptyLog) {
+		return nil, fmt.Errorf("%w; run `epochlog postgres attach --wait` first", err)
+	} else if err != nil {
+		return nil, err
+	}
+	hosts, err := pgserver.ParseHosts(options.DSNs, applicationName)
+	if err != nil {
+		return nil, err
+	}
+	for failures := make(pgserver.HostErrors, len(hosts)); ; {
+		conn, index := pgserver.ConnectFirstHost(ctx, hosts, failures)
+		if conn == nil {
+			return nil, fmt.Errorf("no server can be backed up: %w", failures)
+		}
+		server := &pgserver.Server{Conn: conn, Host: hosts[index]}
+		checkCtx, cancel := context.WithTimeout(ctx, options.Timeout)
+		err := checkServer(checkCtx, a, server)
+		if cancel(); err == nil {
+			return server, nil
+		}
+		_ = conn.Close(ctx) // It is of no further use.
+		failures.SetRejection(index, hosts[index], err)
+	}
+}
+
+func checkServer(ctx context.Context, a *logview.View, server *pgserver.Server) error {
+	if err := server.Describe(ctx); err != nil {
+		return err
+	}
+	if err := lineage.CheckDatabase(a, server); err != nil {
+		return err
+	}
+	if server.Flushed.Timeline != a.Last.Timeline {
+		return fmt.Errorf("%w: it is on timeline %d, and the server on timeline %d, so the receiver does not follow that server",
+			walformat.ErrMismatch, a.Last.Timeline, server.Flushed.Timeline)
+	}
+	shared, err := lineage.FindSharedEnd(ctx, a, server)
+	if err != nil {
+		return err
+	}
+	state, _, err := a.ReadSourceState(ctx)
+	if err == nil {
+		_, _, err = lineage.CompareWAL(ctx, a, server, shared, state.StartedAt)
+	}
+	return err
+}
+
+// storeParts closes the server's connection.
+func (r *Repository) storeParts(ctx context.Context, server *pgserver.Server, b *Backup, options CreateOptions) error {
+	socket := server.Conn.Conn()
+	defer func() { _ = server.Conn.Close(ctx) }()
+	parts, err := r.newPartWriter(ctx, b, options.JobCount)
+	if err != nil {
+		return err
+	}
+	stop := context.AfterFunc(parts.ctx, func() { _ = socket.Close() })
+	c := copier{response: response{conn: server.Conn}, parts: parts, progress: options.Progress}
+	if err = c.copyBackup(options.IsCheckpointSpread); err != nil {
+		err = cmp.Or(context.Cause(ctx), fmt.Errorf("copy the database from %s: %w", pgserver.FormatHost(server.Host), err))
+	}
+	stop()
+	return parts.finish(err)
+}
+
+// complete writes the descriptor, if the log has all the WAL that makes the parts consistent.
+func (r *Repository) complete(ctx context.Context, logClient *client.Client, b *Backup, timeout time.Duration) error {
+	base, err := b.GetBaseBackup()
+	if err != nil {
+		return err
+	}
+	a, err := basebackup.WaitForBackupEnd(ctx, logClient, logview.Source{Timeout: timeout}, base)
+	if err != nil {
+		return err
+	}
+	if err := a.CopyWAL(ctx, a.History, a.GetSegmentStart(b.StartLSN), b.EndLSN, io.Discard); err != nil {
+		return err
+	}
+	if err := basebackup.CheckBackupOrigin(ctx, a, a.History, base); err != nil {
+		return err
+	}
+	if b.WALDigest, err = digestWALEnd(ctx, a, a.History, &b.Descriptor); err != nil {
+		return err
+	}
+	// The database's clock, by which a recovery stops, may be ahead of this host's.
+	lastCommitTime, err := findLastTransactionEnd(ctx, a, a.History, b.EndLSN)
+	if err != nil {
+		return err
+	}
+	if b.FinishedAt = time.Now().UTC().Truncate(time.Microsecond); lastCommitTime.After(b.FinishedAt) {
+		b.FinishedAt = lastCommitTime
+	}
+	if err := r.writeDescriptor(ctx, b); err != nil {
+		return err
+	}
+	// A concurrent deletion may have removed parts, and an expiry WAL.
+	backups, err := r.List(ctx)
+	if err != nil {
+		return err
+	}
+	listed, err := Find(backups, b.ID)
+	if err != nil {
+		return err
+	}
+	*b = *listed
+	return b.CheckRestorable()
+}

@@ -1,0 +1,297 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/postgres/basebackup"
+	"github.com/epochlog/epochlog/internal/postgres/datadir"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
+)
+
+const (
+	// formatVersion covers the descriptor and the parts.
+	formatVersion = 1
+	// maxDescriptorBytes holds pg_control and some thousand tablespaces.
+	maxDescriptorBytes = 1 << 20
+
+	descriptorName = "backup.json"
+	// damageName exists from a failed verification until one succeeds.
+	damageName = "damaged"
+	// deletionPrefix starts the name of a mark of DeleteUnlessLast. The backup counts, but justifies no other's deletion.
+	deletionPrefix = "deleting-"
+	idLayout       = "20060102T150405Z"
+)
+
+var (
+	keyPattern = regexp.MustCompile(`/(\d{8}T\d{6}Z-[A-Z2-7]{6})/(\d{8}\.tar\.zst|backup\.json|damaged|deleting-[A-Z2-7]{6})$`)
+
+	// ErrUnknownBackup reports an ID of which the archive has no object.
+	ErrUnknownBackup = errors.New("the archive has no such backup")
+	// ErrNotRestorable reports a request that no backup can serve.
+	ErrNotRestorable = errors.New("cannot be restored")
+)
+
+// Repository is the backups of one log, and the WAL with which they are restored.
+type Repository struct {
+	Snapshot *archive.Snapshot
+	// OpenWAL returns the WAL that a recovery from start, which may be nil, would read.
+	OpenWAL func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error)
+	// HasCluster is true if that WAL comes from a running cluster, whose nodes also have what is not archived.
+	HasCluster bool
+}
+
+// Descriptor is the object that completes a backup.
+type Descriptor struct {
+	ID            string             `json:"id"`
+	ServerVersion string             `json:"server_version"`
+	Timeline      walformat.Timeline `json:"timeline"`
+	// The WAL from StartLSN to EndLSN makes the backup consistent. WALDigest is the SHA-256 of its last bytes.
+	StartLSN  walformat.LSN `json:"start_lsn"`
+	EndLSN    walformat.LSN `json:"end_lsn"`
+	WALDigest []byte        `json:"wal_digest"`
+	StartedAt time.Time     `json:"started_at"`
+	// FinishedAt is not before any commit up to EndLSN, so it is the earliest target time.
+	FinishedAt time.Time `json:"finished_at"`
+	// Tablespaces maps an OID to the directory that it had.
+	Tablespaces map[string]string `json:"tablespaces,omitempty"`
+	// Control is the content of pg_control.
+	Control []byte `json:"control"`
+	// ByteCount is the size of the files, and StoredBytes that of the parts.
+	PartCount   int   `json:"part_count"`
+	ByteCount   int64 `json:"byte_count"`
+	StoredBytes int64 `json:"stored_bytes"`
+}
+
+// GetEnd returns the position at which the backup becomes consistent.
+func (d *Descriptor) GetEnd() walformat.Position {
+	return walformat.Position{Timeline: d.Timeline, LSN: d.EndLSN}
+}
+
+// GetBaseBackup returns the form that the checks against the log take.
+func (d *Descriptor) GetBaseBackup() (*basebackup.Backup, error) {
+	return basebackup.NewBackup(walformat.Span{Timeline: d.Timeline, Begin: d.StartLSN, End: d.EndLSN}, d.Control)
+}
+
+// State says whether a backup counts.
+type State string
+
+// The states of a backup.
+const (
+	StateRestorable State = "restorable"
+	// StateIncomplete is that of a backup that is running, was interrupted or is being deleted.
+	StateIncomplete State = "incomplete"
+	StateDamaged    State = "damaged"
+	StateLacksWAL   State = "lacks_wal"
+)
+
+// Backup is a backup at the moment of a listing. Its Descriptor has only an ID if that object is missing or damaged.
+type Backup struct {
+	Descriptor
+	State State
+	// Problem explains any state but StateRestorable.
+	Problem string
+	// Reach is set for StateRestorable.
+	Reach Reach
+	// IsInherited is true for the backup of a cluster from which this one was restored.
+	IsInherited bool
+
+	directory string
+	listing
+}
+
+// listing sums up the objects of a backup.
+type listing struct {
+	partCount                      int
+	partBytes                      int64
+	hasDescriptor, isMarkedDamaged bool
+	isMarkedForDeletion            bool
+	isCold                         bool
+	writtenAt                      time.Time
+}
+
+func (l *listing) add(name string, entry archive.Entry) {
+	switch {
+	case strings.HasPrefix(name, deletionPrefix):
+		l.isMarkedForDeletion = true
+	case name == descriptorName:
+		l.hasDescriptor = true
+	case name == damageName:
+		l.isMarkedDamaged = true
+	default:
+		l.partCount, l.partBytes = l.partCount+1, l.partBytes+entry.ByteCount
+	}
+	if l.isCold = l.isCold || entry.IsCold; entry.StoredAt.After(l.writtenAt) {
+		l.writtenAt = entry.StoredAt
+	}
+}
+
+// GetListedBytes returns the size of the parts that the store has.
+func (b *Backup) GetListedBytes() int64 { return b.partBytes }
+
+func (b *Backup) getPartKey(index int) string {
+	return fmt.Sprintf("%s/%08d.tar.zst", b.directory, index)
+}
+
+func (b *Backup) setProblem(state State, format string, arguments ...any) {
+	b.State, b.Problem, b.Reach = state, fmt.Sprintf(format, arguments...), Reach{}
+}
+
+// SetDamaged changes the state of b in this process, after an error for which IsDamage is true.
+func (b *Backup) SetDamaged(err error) {
+	damage, _ := errors.AsType[damageError](err)
+	b.setProblem(StateDamaged, "%v", damage)
+}
+
+// CheckRestorable returns ErrNotRestorable with the cause, or nil.
+func (b *Backup) CheckRestorable() error {
+	if b.State == StateRestorable {
+		return nil
+	}
+	return fmt.Errorf("backup %s %w: %s", b.ID, ErrNotRestorable, b.Problem)
+}
+
+func (r *Repository) getStore() archive.Store { return r.Snapshot.GetStore() }
+
+func generateSuffix() string { return rand.Text()[:6] }
+
+func (r *Repository) newBackup(now time.Time) *Backup {
+	id, directories := now.UTC().Format(idLayout)+"-"+generateSuffix(), r.Snapshot.ListBackupDirectories()
+	return &Backup{Descriptor: Descriptor{ID: id, StartedAt: now.UTC()}, directory: directories[len(directories)-1] + "/" + id}
+}
+
+// listObjects returns the backups with only their listings. It ignores any other key.
+func (r *Repository) listObjects(ctx context.Context) (backups []*Backup, err error) {
+	directories := r.Snapshot.ListBackupDirectories()
+	for index, directory := range directories {
+		for entry, err := range archive.ListEntries(ctx, r.getStore(), directory) {
+			if err != nil {
+				return nil, err
+			}
+			match := keyPattern.FindStringSubmatch(entry.Key)
+			if match == nil || entry.Key != directory+match[0] {
+				continue
+			}
+			if len(backups) == 0 || backups[len(backups)-1].directory != path.Dir(entry.Key) {
+				b := &Backup{Descriptor: Descriptor{ID: match[1]}, IsInherited: index < len(directories)-1, directory: path.Dir(entry.Key)}
+				backups = append(backups, b)
+			}
+			backups[len(backups)-1].add(match[2], entry)
+		}
+	}
+	return backups, nil
+}
+
+// List returns every backup with its state, in the order of their ends in the log. Those without an end are first.
+func (r *Repository) List(ctx context.Context) ([]*Backup, error) {
+	backups, err := r.listObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	assessor := assessor{Repository: r}
+	for _, b := range backups {
+		if err = r.checkObjects(ctx, b); err == nil && b.State == "" {
+			err = assessor.assess(ctx, b)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("backup %s: %w", b.ID, err)
+		}
+	}
+	slices.SortFunc(backups, func(a, b *Backup) int { return cmp.Or(a.GetEnd().Compare(b.GetEnd()), strings.Compare(a.ID, b.ID)) })
+	return backups, nil
+}
+
+// checkObjects reads the descriptor, and sets the state if the listing contradicts it.
+func (r *Repository) checkObjects(ctx context.Context, b *Backup) error {
+	err := archive.ErrNotFound
+	if b.hasDescriptor {
+		err = r.readDescriptor(ctx, b)
+	}
+	switch {
+	case errors.Is(err, archive.ErrNotFound):
+		b.setProblem(StateIncomplete, "it is running or was interrupted; its last object is of %s", b.writtenAt.UTC().Format(time.RFC3339))
+	case isObjectFailure(err):
+		b.setProblem(StateDamaged, "%v", err)
+	case err != nil:
+		return err
+	case b.partCount != b.PartCount || b.partBytes != b.StoredBytes:
+		b.setProblem(StateDamaged, "it has %d parts with %d bytes, expected %d with %d",
+			b.partCount, b.partBytes, b.PartCount, b.StoredBytes)
+	case b.isCold:
+		b.setProblem(StateDamaged, "some of its objects are %v", archive.ErrCold)
+	case b.isMarkedDamaged:
+		b.setProblem(StateDamaged, "its last verification found a damaged part")
+	}
+	return nil
+}
+
+// isObjectFailure tells the failure of one object from that of the store.
+func isObjectFailure(err error) bool {
+	return errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrNotFound) || errors.Is(err, archive.ErrCold)
+}
+
+func (r *Repository) readDescriptor(ctx context.Context, b *Backup) error {
+	key, buffer := b.directory+"/"+descriptorName, make([]byte, maxDescriptorBytes)
+	byteCount, err := r.getStore().Read(ctx, key, 0, buffer)
+	if err != nil {
+		return err
+	}
+	var descriptor Descriptor
+	switch err := envelope.ParseJSON(buffer[:byteCount], formatVersion, &descriptor); {
+	case errors.Is(err, envelope.ErrCorrupt):
+		return fmt.Errorf("%w %s: %w", archive.ErrDamaged, key, err)
+	case err != nil:
+		return fmt.Errorf("read %s: %w", key, err)
+	case descriptor.ID != b.ID:
+		return fmt.Errorf("%w %s: it describes backup %q", archive.ErrDamaged, key, descriptor.ID)
+	}
+	b.Descriptor = descriptor
+	return nil
+}
+
+func (r *Repository) writeDescriptor(ctx context.Context, b *Backup) error {
+	encoded, err := envelope.SealJSON(formatVersion, b.Descriptor)
+	if err != nil {
+		return err
+	} else if len(encoded) > maxDescriptorBytes {
+		return fmt.Errorf("the backup's descriptor has %d bytes, expected at most %d", len(encoded), maxDescriptorBytes)
+	}
+	return r.createObject(ctx, b.directory+"/"+descriptorName, encoded)
+}
+
+// createObject takes an existing object for its own, after a lost response: the key has the backup's random ID.
+func (r *Repository) createObject(ctx context.Context, key string, content []byte) error {
+	if err := archive.CreateObject(ctx, r.getStore(), key, content); err != nil && !errors.Is(err, archive.ErrExists) {
+		return fmt.Errorf("store %s: %w", key, err)
+	}
+	return nil
+}
+
+// Find returns the backup with the given ID.
+func Find(backups []*Backup, id string) (*Backup, error) {
+	if index := slices.IndexFunc(backups, func(b *Backup) bool { return b.ID == id }); index >= 0 {
+		return backups[index], nil
+	}
+	return nil, fmt.Errorf("%w as %q; `epochlog postgres backup list` shows the IDs", ErrUnknownBackup, id)
+}
+
+// FindCurrent returns the newest backup from which a restore reaches the log's end, or nil.
+func FindCurrent(backups []*Backup) *Backup {
+	for _, b := range slices.Backward(backups) {
+		if b.Reach.IsLogEnd {
+			return b
+		}
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// ReadOwnSnapshot is ReadSnapshot for a log of a running cluster. The result may have no segment.
+// It fails with ErrWrongStore unless store has the archive on which the cluster has agreed.
+func ReadOwnSnapshot(ctx context.Context, store Store, configuration *topology.Configuration) (*Snapshot, error) {
+	s, err := readLogSnapshot(ctx, store, CatalogEntry{Cluster: configuration.Cluster, Log: configuration.Log, Name: configuration.Name})
+	if err != nil {
+		return nil, err
+	}
+	agreed := &configuration.Archive
+	isOurs := s.archive.ID == agreed.ID
+	if s.archive.ID == "" { // No node has written the identity yet, or it is lost.
+		s.archive.ID = agreed.ID
+		if isOurs, err = s.archive.hasOwnObjects(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if s.archive.Ancestors = agreed.Ancestors; !isOurs || agreed.ID == "" {
+		return nil, fmt.Errorf("%w: it lacks the identity of %s, or no node has reached it yet", ErrWrongStore, s.Entry.FormatLog())
+	}
+	return s, nil
+}
+
+// GetStore returns the store of the snapshot.
+func (s *Snapshot) GetStore() Store { return s.archive.store }
+
+// ListBackupDirectories returns the directories that may hold base backups of the log: those of the cluster's ancestors, and then its own.
+func (l *Log) ListBackupDirectories() (directories []string) {
+	for _, owner := range l.listOwners() {
+		directories = append(directories, getLogDirectory(owner.Cluster, l.archive.Log)+"/backups")
+	}
+	return directories
+}
+
+// CreateObject stores content, or returns ErrExists.
+func CreateObject(ctx context.Context, store Store, key string, content []byte) error {
+	return createObject(ctx, store, key, content)
+}
+
+// ListEntries iterates over all keys under directory, in order.
+func ListEntries(ctx context.Context, store Store, directory string) iter.Seq2[Entry, error] {
+	return listEntries(ctx, store, directory, "")
+}
+
+// ListCurrentRanges returns the log that can be read now, also after Last.
+func (s *Snapshot) ListCurrentRanges(ctx context.Context) (ids.RangeSet, error) {
+	current, err := readLogSnapshot(ctx, s.archive.store, s.Entry)
+	if err != nil || !current.HasSegment() {
+		return nil, err
+	}
+	readable, _, err := current.ListRanges(ctx)
+	return readable, err
+}

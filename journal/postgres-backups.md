@@ -1,0 +1,59 @@
+# Base backups in the archive
+
+## The problem
+
+The log kept a database's WAL and nothing else. `check` said OK for a database without a backup, and after `archive_age` had made one unrestorable. Nothing answered "to which times can I restore?".
+
+## When a backup counts
+
+| Option | Why not |
+|---|---|
+| A flag in the backup's last object, set once the log has saved its WAL | An override, an expiry, a gap or a start-over would each have to find and clear it, and a crash between the two leaves a lie. |
+| A record in the log, or in the configuration | The record expires or is trimmed before its backup. The configuration is not there when the cluster is lost, and would grow with every backup. |
+| **Derive it at each use** | Chosen. |
+
+`List` compares the objects with the descriptor's count and size, and then asks the same view of the WAL that a recovery would read: the system ID, the timeline, the first segment, the checkpoint in `pg_control`,
+and a digest of the last 8 KiB. The digest finds WAL that was saved again differently after an override. The WAL between there and the log's end is not read: the archive's listing and the nodes' range show any gap.
+So hidden damage needs `verify`, as it does for the log, and `verify` leaves a marker.
+
+The cost is one listing of the log's segments and a few searches for each backup, for each `list` and each `check`.
+
+Only a primary is backed up. A standby's backup proves whom it followed only by its own WAL ([postgres-trim](postgres-trim.md)).
+
+## The objects
+
+| Option | Why not |
+|---|---|
+| The server's tar stream, cut into pieces | A piece cannot be extracted without the headers before it, so a restore is serial or needs an index that grows with the database. |
+| One object for each file, as in pgBackRest without bundles | A request for each of thousands of small files, and objects of 1 GiB. |
+| **Small tar archives of extents** | Chosen. Any part can be fetched, checked and written alone, and the descriptor has a constant size. |
+
+A part ends at 7 MiB, so that it is one `PutObject` even if it does not compress. It names its backup and index inside the checksummed frame, so no list of checksums is needed to notice a misplaced object.
+All access goes through `archive.Store`, and nothing depends on a part's stored bytes but the total of their sizes. An encrypting store can wrap it, if its `List` reports the sizes of the plaintext.
+
+The server's manifest is not stored, since comparing it at a restore takes memory for each file. It checks the transfer instead: both the stream and the manifest are reduced to an XOR of hashes of name, size and CRC.
+
+## Deletion
+
+The descriptor goes first, so an interruption leaves an incomplete backup. Two deletions could each see the other's backup and remove the last two. So each first stores a mark, and then looks for a backup without one.
+A mark that a crash leaves only makes later deletions stricter.
+
+## Choosing for a target
+
+A time needs a backup that finished before it by the database's clock. `FinishedAt` is the later of this host's clock and the last commit in the backup's WAL. A name has no order, and PostgreSQL stops at the first restore point after
+the backup, so the command searches the WAL from the newest backup backward, each stretch once.
+
+## `recovery_window` is not built
+
+Today an operator trims and deletes, and sets `archive_age` with a margin. The design for one setting:
+
+- The policy gets `recovery_window`, valid only with an archive and a log of WAL. It makes the archive's window in `retention` unbounded, and permits `history_age` and `history_bytes`, since the archive then holds the WAL.
+  Clearing it or `archive_url` must return the policy to `history_until_trim` in the same change.
+- The uploader is the only process that expires. A function that the node passes in returns the first offset to keep: the least `Reach.FirstOffset` of the backups that stay. These are, for each timeline that is restorable in the window,
+  the newest restorable backup that finished before the window by both the cluster's and the store's clock, and all later ones. Without such a backup, or after any error, it returns 0.
+- `create` stores a pin with the log's current section before `BASE_BACKUP`, and renews it. A pin counts like a backup until it is abandoned.
+- An expiry first lists, then takes deletion marks on the older backups, lists again, and goes on only if the backups that stay are still restorable and unmarked. It deletes those backups, and then records the new start of the WAL.
+  `delete` refuses a backup that the window needs, under the same marks.
+- The backup that becomes the oldest is verified in full before anything older goes.
+- The uploader reports the window's start and the newest backup's time in its archive status. That gives the metrics and alerts, and spares `check` its access to the store.
+- The simulator needs backups as opaque offsets, and a check that the start never passes the one that it must keep.
