@@ -145,6 +145,11 @@ func writeChangeResult(writer http.ResponseWriter, outcome any, err error) error
 	if errors.Is(err, witness.ErrUnknownLog) { // It was deleted after the request had resolved its name.
 		return newError(wire.CodeLogDeleted, err.Error())
 	}
+	if errors.Is(err, admin.ErrQueued) || errors.Is(err, admin.ErrStatusTimeout) {
+		failure := newError(wire.CodeUnavailable, err.Error())
+		failure.Queued = true
+		return failure
+	}
 	if errors.Is(err, witness.ErrUnavailable) {
 		return newError(wire.CodeUnavailable, err.Error())
 	}

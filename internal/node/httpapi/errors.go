@@ -33,6 +33,8 @@ type Error struct {
 	Primary *wire.Endpoint `json:"primary,omitempty"`
 	// Deleted is set with the code log_deleted, and with unknown_log if the last log of that name was deleted.
 	Deleted bool `json:"deleted,omitempty"`
+	// Queued is true if a change has only waited, for others or for the nodes' status, and should be repeated at the same witness.
+	Queued bool `json:"queued,omitempty"`
 	// Replicas is set with the code not_primary by a node that has no replica of the log.
 	Replicas []wire.Endpoint `json:"replicas,omitempty"`
 	// SavedOffset is the end of the log, and is set with the code conflict.

@@ -636,6 +636,7 @@ components:
           description: Set for a POST or DELETE. A refused retry does not settle an earlier attempt whose outcome was unknown.
         primary: {$ref: "#/components/schemas/Endpoint"}
         replicas: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
+        queued: {type: boolean, description: "A change has waited for others, or for the nodes' status. Repeat it at the same witness."}
         deleted: {type: boolean, description: The log that the request names is known to have been deleted.}
         saved_offset: {$ref: "#/components/schemas/Offset"}
     Endpoint:

@@ -2,11 +2,21 @@ package admin
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/witness"
 )
+
+const (
+	// maxQueueWait leaves a change that gets the lock half of its request's timeout.
+	maxQueueWait = 4 * time.Second
+	// queueRetryPeriod is how long a client repeats a change that ErrQueued refuses.
+	queueRetryPeriod = time.Minute
+)
+
+// ErrQueued means that a change has waited for earlier ones for too long, and was not proposed.
+var ErrQueued = errors.New("earlier changes of the log are still in progress; repeat the request")
 
 // lockChanges queues the changes of the client's log in this process. Only one change can follow an epoch, so n concurrent ones
 // would otherwise collect n²/2 statuses. The condition on the epoch stays, for the changes that other processes make.
@@ -19,8 +29,10 @@ func (c *Client) lockChanges(ctx context.Context, request ChangeRequest) (unlock
 	lock := stored.(chan struct{})
 	select {
 	case lock <- struct{}{}:
+	case <-time.After(maxQueueWait):
+		return nil, ErrQueued
 	case <-ctx.Done():
-		return nil, &queueTimeoutError{c.GetLogName()}
+		return nil, ErrQueued
 	}
 	return func() {
 		if request.Kind == topology.KindDeleteLog {
@@ -29,12 +41,3 @@ func (c *Client) lockChanges(ctx context.Context, request ChangeRequest) (unlock
 		<-lock
 	}, nil
 }
-
-// queueTimeoutError is a witness.ErrUnavailable, since nothing was proposed and a retry can succeed, that blames no witness.
-type queueTimeoutError struct{ logName string }
-
-func (e *queueTimeoutError) Error() string {
-	return fmt.Sprintf("earlier changes of the log %s have used up this request's timeout; repeat it", e.logName)
-}
-
-func (e *queueTimeoutError) Unwrap() error { return witness.ErrUnavailable }

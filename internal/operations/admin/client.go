@@ -181,6 +181,8 @@ type ResponseError struct {
 	Outcome string `json:"outcome"`
 	// Deleted tells a deleted log from one that is merely unknown.
 	Deleted bool `json:"deleted"`
+	// Queued marks ErrQueued and ErrStatusTimeout.
+	Queued bool `json:"queued"`
 }
 
 func (e *ResponseError) Error() string { return e.Message }

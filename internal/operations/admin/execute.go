@@ -20,6 +20,9 @@ const epochPropagationTimeout = 500 * time.Millisecond
 // slowReplyTimeout replaces ReplyTimeout in the last status round before a refusal. All rounds fit in a witness's timeout for a change.
 const slowReplyTimeout = 3 * time.Second
 
+// ErrStatusTimeout means that a change was not proposed, because its request ended before the nodes had reported.
+var ErrStatusTimeout = errors.New("the witness did not get the status of the nodes within the request's timeout; repeat the request")
+
 // Committer commits changes. A witness.Server is one.
 type Committer interface {
 	Submit(context.Context, witness.Request) (witness.Result, error)
@@ -111,7 +114,7 @@ func (c *Client) guardChange(ctx context.Context, change topology.Change, planne
 		status = cmp.Or(retried, status)
 	}
 	if err != nil {
-		return nil, witness.ErrUnavailable // With a configuration, only the end of ctx fails it.
+		return nil, ErrStatusTimeout // With a configuration, only the end of ctx fails it.
 	}
 	if obstacle := findObstacle(status, change, planned.Previous, planned.Current); obstacle != "" {
 		return nil, topology.Refuse("%s", obstacle)

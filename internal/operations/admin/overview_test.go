@@ -169,6 +169,30 @@ func TestConcurrentRemovalsCollectOneStatusEach(t *testing.T) {
 	})
 }
 
+func TestQueuedChangeIsRepeatedAtTheSameWitness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, startedAt := newFakeCluster(t), time.Now()
+		cluster.processes["witness-2"].isKilled = true // The leader is then in every majority.
+		server := cluster.newClient()
+		unlock, err := server.lockChanges(t.Context(), ChangeRequest{})
+		require.NoError(t, err)
+		time.AfterFunc(4*submitRetryPeriod, unlock)
+		for _, name := range []string{"witness-1", "witness-3"} {
+			cluster.processes[name].serve = func(request *http.Request) (int, any, error) {
+				expectEqual(t, "witness", "witness-1", name)
+				if _, err := server.lockChanges(request.Context(), ChangeRequest{}); err != nil {
+					failure := ResponseError{Code: wire.CodeUnavailable.String(), Message: err.Error(), Outcome: "refused", Queued: true}
+					return http.StatusServiceUnavailable, failure, nil
+				}
+				return http.StatusOK, Outcome{}, nil
+			}
+		}
+		_, err = cluster.newClient().Submit(t.Context(), newRemoval("east-2"))
+		require.NoError(t, err)
+		require.Equal(t, "duration", time.Since(startedAt), 4*submitRetryPeriod)
+	})
+}
+
 // followingTransport counts requests, and lets each node report the committer's epoch.
 type followingTransport struct {
 	cluster   *fakeCluster

@@ -117,11 +117,16 @@ type witnessPost struct {
 
 func (c *Client) retryPost(ctx context.Context, post witnessPost) error {
 	var deadline time.Time
-	mayBeCommitted := false
+	mayBeCommitted, queueDeadline := false, time.Now().Add(queueRetryPeriod)
 	for attempt := 0; ; attempt++ {
 		result := c.attemptPost(ctx, post, attempt)
 		if result.err == nil {
 			return nil
+		}
+		// A queue is no failure of its witness, and a change through another one would compete with it.
+		if failure, found := errors.AsType[*ResponseError](result.err); found && failure.Queued && time.Now().Before(queueDeadline) {
+			attempt, deadline = attempt-1, time.Now().Add(submitRetryPeriod)
+			continue
 		}
 		// The refusal of a retry does not settle an earlier unanswered attempt.
 		mayBeCommitted = mayBeCommitted || result.isUnknown && !post.isDryRun
