@@ -47,6 +47,7 @@ func TestDeletedLogOnAStaleNodeNeverReplacesTheNewOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "ID", status.LogID, created.Log)
 
+	cluster = newFakeCluster(t) // The first one may still be answering.
 	cluster.serveLogs(false, getLog)
 	_, err = cluster.newClient().ForLog("orders").GetStatus(t.Context())
 	require.ErrorContains(t, err, `different logs named "orders"`)
