@@ -52,6 +52,6 @@ The condition on the epoch stays for changes through other witnesses. Plans and 
 20 removals on 50 fake nodes sent 11,130 status requests without the queue, and at most 1,060 with it. On 50 real nodes on three busy cores, 19 of 20
 succeeded, and one still blamed the witnesses. The guess was that it had left the queue with almost none of its timeout, so a request now waits there
 for at most half of it, and is then refused as `queued`, which the client repeats at the same witness. With only that, 17 succeeded on a busier host.
-A status round that outlasted the request was also reported as missing witnesses. It now has its own error, and is repeated likewise.
+A status round that outlasted the request was also reported as missing witnesses. It now has its own error, and is repeated likewise. One run after that had all 20 succeed, in 13 s.
 
 Two tests nested a change inside another's commit, on one client, and so deadlocked. They now use a second client, as a second witness would.
