@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -180,7 +181,7 @@ func TestQueuedChangeIsRepeatedAtTheSameWitness(t *testing.T) {
 		for _, name := range []string{"witness-1", "witness-3"} {
 			cluster.processes[name].serve = func(request *http.Request) (int, any, error) {
 				expectEqual(t, "witness", "witness-1", name)
-				if _, err := server.lockChanges(request.Context(), ChangeRequest{}); err != nil {
+				if _, err := server.lockChanges(request.Context(), ChangeRequest{}); errors.Is(err, ErrQueued) {
 					failure := ResponseError{Code: wire.CodeUnavailable.String(), Message: err.Error(), Outcome: "refused", Queued: true}
 					return http.StatusServiceUnavailable, failure, nil
 				}
