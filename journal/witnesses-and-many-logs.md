@@ -39,5 +39,4 @@ After a kill, the first appointments took 0.2 s and the last of about 750 took 2
 
 - Raft's flushes still run on the detector's thread.
 - Leadership follows the primary of `default`, not the site with the most primaries.
-- A snapshot must fit in one frame. About 15 MB of incompressible reasons in operators' changes would prevent that.
 - The request IDs of a deleted log's other changes go with its history. So HTTP requires the ID with a request ID ([the bug](bugs/bug-retry-reaches-next-log.md)).

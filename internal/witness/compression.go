@@ -7,7 +7,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// A snapshot travels in one message, which the records of thousands of logs fit only when compressed. A small one stays JSON.
+// The records of thousands of logs compress about thirty times. A small snapshot stays JSON.
 const (
 	minCompressedBytes = 64 << 10
 	// maxSnapshotBytes is far above what the bounds of the state allow.

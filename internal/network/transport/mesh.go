@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// maxControlBytes bounds a Control message. The largest is a witness's snapshot.
+	// maxControlBytes bounds a frame, and a Control message from a data node.
 	maxControlBytes = wire.MaxFrameBytes
+	// maxWitnessControlBytes bounds a message from a witness. It is far above the largest snapshot that the bounds of the histories allow.
+	maxWitnessControlBytes = 1 << 30
 	// inboundTimeout closes a connection whose dialer has stopped sending keepalives.
 	inboundTimeout = time.Minute
 )
@@ -100,13 +102,17 @@ func (m *Mesh) ServeConn(_ context.Context, conn *Conn) {
 func (m *Mesh) receiveFrame(conn *Conn, peer wire.Peer, parts *[]byte) error {
 	_ = conn.SetDeadline(time.Now().Add(inboundTimeout))
 	frameType, body, err := conn.Frames.ReadFrame(maxControlBytes)
+	maxMessageBytes := maxControlBytes
+	if peer.IsWitness {
+		maxMessageBytes = maxWitnessControlBytes
+	}
 	switch {
 	case err != nil:
 		return err
 	case frameType == wire.TypeKeepalive:
 		return wire.WriteMessage(conn, wire.Signal(wire.TypeKeepalive))
-	case frameType == wire.TypeControlPart && len(*parts)+len(body) > maxControlBytes:
-		return wire.NewError(wire.CodeMalformed, "the parts of a control message exceed the limit of %d bytes", maxControlBytes)
+	case frameType == wire.TypeControlPart && len(*parts)+len(body) > maxMessageBytes:
+		return wire.NewError(wire.CodeMalformed, "the parts of a control message exceed the limit of %d bytes", maxMessageBytes)
 	case frameType == wire.TypeControlPart && len(body) > 0:
 		*parts = append(*parts, body...)
 		return nil

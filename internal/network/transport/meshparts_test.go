@@ -1,19 +1,31 @@
 package transport
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 func TestMeshRefusesPartsBeyondTheLimit(t *testing.T) {
 	pair := startMeshPair(t)
-	conn, err := pair.receiver.connect(t, pair.dialer, wire.ServiceControl)
+	conn, err := pair.receiver.connect(t, pair.receiver.newDialer(pki.RoleNode, "main-1"), wire.ServiceControl)
 	require.NoError(t, err)
 	require.NoError(t, wire.WriteMessage(conn, make(wire.ControlPart, maxControlBytes)))
 	requireRefusal(t, exchangeMessage(conn, wire.ControlPart("x")), wire.CodeMalformed, "exceed the limit")
+}
+
+func TestMeshCarriesASnapshotThatExceedsAFrame(t *testing.T) {
+	pair := startMeshPair(t)
+	pair.deliverPoll(t, 1)
+	snapshot := strconv.Quote(strings.Repeat("x", wire.MaxFrameBytes))
+	pair.sender.Send(pair.receiver.endpoint, &wire.Control{Poll: &wire.Poll{Epochs: wire.Epochs{ids.DefaultLog: 2}}, Witness: []byte(snapshot)})
+	require.WaitUntil(t, testTimeout, "the snapshot arrives", func() bool { return len(pair.received) > 0 && (<-pair.received).epoch == 2 })
 }
 
 func TestProbeReplyOutlastsAndPassesAFullQueue(t *testing.T) {
