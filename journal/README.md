@@ -195,6 +195,9 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Damage to unsaved log disqualified the only log with every saved record](bugs/bug-damaged-log-is-skipped-whole.md)
 - [The primary understated a standby's lag by the delay of its acknowledgement](bugs/bug-delayed-ack-hides-lag.md)
 - [A log acknowledged appends after its deletion had returned](bugs/bug-deleted-log-acknowledges.md)
+- [A repeated deletion destroyed records that were saved after the restore](bugs/bug-repeated-deletion-destroys-saved-records.md)
+- [A second rollback of the witnesses reused the survey and the override of the first](bugs/bug-second-rollback-reuses-the-first-survey.md)
+- [A snapshot above one frame admitted no witness](bugs/bug-snapshot-exceeds-a-frame.md)
 - [A deleted suspect marker made a damaged object count as intact](bugs/bug-deleted-marker-ends-failure.md)
 - [A moment without free file descriptors could stop a node](bugs/bug-descriptor-shortage.md)
 - [A detached receiver's outdated exception makes the fence refuse](bugs/bug-detached-receiver-keeps-corrected-exception.md)

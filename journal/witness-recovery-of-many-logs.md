@@ -20,7 +20,7 @@ Halts, the survey of members, adoption and the restore knew one log, which is on
 | Does an adoption spend an epoch? | Not for other logs, unless it edits the record. | Always adding one: a second restore adds another, which hides a lost epoch with the first number. |
 | Does one log's halt stop the others? | Only while a node is unreported and no operator has overridden. | Stopping all, as for `default`: one returning node would end failover for 10,000 logs. |
 | May a log fail over without its primary's report? | Only after `--allow-data-loss`. That primary may have swapped the successor out in a lost epoch. | Skipping epochs at once, as `default` does. The plan of the override shows the commit set of `default`, but could not show those of logs that the witnesses did not know yet. |
-| Is a lost deletion repeated? | If a member of the commit set executed it, or every node has reported and the commit set is incomplete. | Always: if only an async standby heard of it, the primary has gone on saving, perhaps for days after the restore. |
+| Is a lost deletion repeated? | If a member of the commit set executed it, or every node has answered this leader and that commit set has moved or has no replica left ([the bug](bugs/bug-repeated-deletion-destroys-saved-records.md)). | Always: if only an async standby heard of it, the primary has gone on saving, perhaps for days after the restore. |
 | When is a name known to be unused? | After a loss, once every node has reported. After a restart, once all but one have, so only an unnoticed rollback can hide a log, and only one with no synchronous standby. | Every node after a restart too: a power cut that one node does not survive would stop creation. |
 | Two logs with one name | The later `CreatedAt` keeps it, and the other is renamed. | Deleting the earlier one, for the same reason. Renaming both: every client of the live log would fail. |
 

@@ -105,22 +105,29 @@ func (c *Core) chooseAdoption(cause halt) (*adoption, blocker) {
 }
 
 // assessDeletion decides whether a lost deletion is repeated. The primary of newest goes on saving records until a member of its commit
-// set deletes its replica, and users may have relied on those ever since. missing names the members that can still show that.
+// set deletes its replica, and users may have relied on those ever since. missing names the nodes that can still show that.
+// A member without an entry proves nothing: it may have lost its disk, or have reported only to an earlier leader.
 func (c *Core) assessDeletion(newest *topology.Configuration, offer *logOffer) (missing []string, isFinal bool) {
-	s, holderCount := c.replica.state, 0
+	holderCount, hasMoved := 0, false
 	for _, name := range newest.ListCommitSetNames() {
 		switch entry, hasEntry := offer.entries[name]; {
 		case entry.IsDeleted:
 			return nil, true
-		case hasEntry && !entry.IsRemoved:
+		case entry.IsRemoved:
+			hasMoved = hasMoved || entry.Epoch > newest.Epoch
+		case hasEntry:
 			holderCount++
 		}
 	}
 	if holderCount == len(newest.CommitSet) {
 		return nil, false
 	}
-	missing = s.listUnreportedNodes(s.Recovery.LossIndex)
-	return missing, len(missing) == 0
+	for _, node := range c.getCluster().Nodes {
+		if cursor := c.leadership.survey.cursors[node.Name]; cursor == nil || !cursor.isDone {
+			missing = append(missing, node.Name)
+		}
+	}
+	return missing, len(missing) == 0 && (holderCount == 0 || hasMoved)
 }
 
 // resolveNameConflict returns the adoption to propose now, or nil. Two logs with one name prove that the earlier was deleted.

@@ -183,7 +183,8 @@ func (s *state) recordHalt(cause halt) {
 	if merged == nil {
 		return
 	}
-	if !s.hasLoss() {
+	// A restart since the loss may have been another rollback, which the earlier reports, skips and overrides do not cover.
+	if !s.hasLoss() || s.Recovery.RestartIndex > s.Recovery.LossIndex {
 		s.beginLoss()
 	}
 	if cause.Log == ids.DefaultLog {

@@ -1,0 +1,95 @@
+package witness
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// loseDeletionKnownToWest returns a log whose commit set goes on saving. Only west-1, which is down, has heard of its deletion.
+func (c *cluster) loseDeletionKnownToWest() *topology.Configuration {
+	record := c.createPlacedLog("orders", "main=2,west=1")
+	require.Equal(c.t, "whether west-1 is in the commit set", slices.Contains(record.ListCommitSetNames(), "west-1"), false)
+	c.blockLinks(record.ListCommitSetNames(), c.witnesses)
+	c.requireDone(newDeletion("orders", ""))
+	c.runFor(200 * time.Millisecond)
+	applyToNames(append([]string{"west-1"}, c.witnesses...), c.killHost)
+	clear(c.blocked)
+	c.restoreEmptyWitnesses()
+	require.Equal(c.t, "the epoch after the restore", c.findRecord("orders").Epoch, record.Epoch)
+	return record
+}
+
+func TestLostDeletionWaitsForACommitSetThatReportedToAnEarlierLeader(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	record := c.loseDeletionKnownToWest()
+	leader := c.findLeader()
+	c.blockLinks(record.ListCommitSetNames(), c.witnesses)
+	c.killHost(leader)
+	c.runFor(3 * time.Second)
+	c.startHost(leader)
+	c.startHost("west-1")
+	c.runFor(3 * time.Second)
+	require.Equal(t, "whether the log exists while its commit set is cut off", c.findRecord("orders") != nil, true)
+	c.requireWait(commandAllowDataLoss, "orders (a lost epoch deleted it, but it may have saved records since")
+	clear(c.blocked)
+	c.runFor(5 * time.Second)
+	require.Equal(t, "the count of holders", len(c.listHolders(record.Log)), 3)
+	c.requireWait("")
+}
+
+func TestLostDeletionSparesALogWhoseStandbyHasLostItsDisk(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	record := c.loseDeletionKnownToWest()
+	primary, standby := record.ListCommitSetNames()[0], record.ListCommitSetNames()[1]
+	applyToNames(c.witnesses, c.killHost)
+	delete(c.hosts[standby].node.replicas, record.Log)
+	c.startHost("west-1")
+	c.restoreEmptyWitnesses()
+	require.Equal(t, "whether the primary has the log", slices.Contains(c.listHolders(record.Log), primary), true)
+}
+
+// The images are from a time at which a node was unreported, and an operator had given up what that node knows.
+func TestSecondRollbackTrustsNoReportOrOverrideOfTheFirst(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	record := c.createPlacedLog("orders", "main=3")
+	c.createPlacedLog("billing", "main=3")
+	c.killHost("west-1")
+	c.restoreEmptyWitnesses()
+	c.commitJSON("w3", allowDataLossJSON)
+	term := c.requireChange("orders").Term
+	restoreImages := c.saveWitnessImages()
+	c.requireChange("billing")
+	primary := record.ListCommitSetNames()[0]
+	c.blockLinks([]string{primary}, c.witnesses)
+	restoreImages()
+	c.runFor(6 * time.Second)
+	require.Equal(t, "the term of a log whose primary has not answered", c.findRecord("orders").Term, term)
+	c.requireWait(commandAllowDataLoss, "orders", "records may have been saved in a lost epoch", primary)
+}
+
+func TestAdoptedRecordMayNameARemovedNode(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	record := c.createPlacedLog("remote", "east=1,west=1")
+	applyToNames(remoteNodes, c.killHost)
+	c.restoreEmptyWitnesses()
+	removed, returning := record.ListCommitSetNames()[0], record.ListCommitSetNames()[1]
+	c.commitJSON("w3", `{"kind": "remove_standby", "name": "`+removed+`"}`)
+	c.waitUntil("the node has left", 10*time.Second, func() bool { return c.newest.FindNode(removed) == nil })
+	c.startHost(returning)
+	c.waitUntil("the recovery ends", 10*time.Second, c.hasRecovered)
+	c.runFor(5 * time.Second)
+	require.Equal(t, "the term without a report of the removed primary", c.findRecord("remote").Term, record.Term)
+	c.requireDone(Request{LogName: "remote", Change: topology.Change{Kind: topology.KindTrustDisks}})
+	c.waitUntil("another node takes over the removed one's replica", 10*time.Second, func() bool {
+		return slices.ContainsFunc(c.findRecord("remote").Members, func(member topology.Member) bool { return member.Replaces == removed })
+	})
+	require.Equal(t, "the primary", c.findRecord("remote").ListCommitSetNames()[0], returning)
+}
