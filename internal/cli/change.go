@@ -229,6 +229,8 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 			change.IfEpoch, isShown = outcome.PreviousEpoch, false
 			if evidence := outcome.Evidence; evidence != nil {
 				change.Name, change.Offset = evidence.Appointee, evidence.EndOffset
+			} else {
+				change.Value = topology.AppointNobody
 			}
 			if f.ifEpoch == 0 {
 				submit = client.SubmitAcrossTrims

@@ -113,6 +113,9 @@ func (c *Core) resolveRecovery(change *topology.Change) error {
 			return err
 		}
 	}
+	if change.Kind.IsOverride() && change.Value == topology.AppointNobody {
+		return topology.Refuse("the override was planned to appoint nobody, and the cluster has changed since; repeat the command")
+	}
 	found := c.refineBlocker(change.Log, c.findChangeBlocker(*change))
 	if found == (blocker{}) || found == surveyBlocker { // The leader proposes it after the survey.
 		return nil

@@ -93,3 +93,21 @@ func TestAdoptedRecordMayNameARemovedNode(t *testing.T) {
 	})
 	require.Equal(t, "the primary", c.findRecord("remote").ListCommitSetNames()[0], returning)
 }
+
+func TestOverrideThatWasPlannedToAppointNobodyAppointsNobody(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 0)
+	c.killHost("west-1")
+	c.restoreEmptyWitnesses()
+	request := Request{Change: topology.Change{Kind: topology.KindAllowDataLoss, Value: topology.AppointNobody}, DryRun: true}
+	plan, err := c.submitRequest("w3", request)
+	require.NoError(t, err)
+	require.Equal(t, "the appointment in the plan", plan.Evidence, nil)
+
+	applyToNames(mainNodes, c.killHost)
+	c.runFor(3 * time.Second)
+	request.DryRun, request.Change.IfEpoch = false, plan.Previous.Epoch
+	_, err = c.submitRequest("w3", request)
+	require.ErrorContains(t, err, "planned to appoint nobody")
+	require.Equal(t, "the term", c.newest.Term, plan.Previous.Term)
+}

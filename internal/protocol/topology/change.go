@@ -150,6 +150,9 @@ func (k Kind) GetOrigin() Origin { return findRule(k).origin }
 // IsOverride reports whether the kind is an operator's forced appointment.
 func (k Kind) IsOverride() bool { return k == KindTrustDisks || k == KindAllowDataLoss }
 
+// AppointNobody is the Value of an override that may only recover the witnesses.
+const AppointNobody = "appoint_nobody"
+
 // ConcernsGrants reports whether the kind edits Cluster.Grants.
 func (k Kind) ConcernsGrants() bool { return k == KindGrantAccess || k == KindRevokeAccess }
 
