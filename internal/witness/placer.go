@@ -179,6 +179,9 @@ func (c *Core) planQueuedLog(planner *placement.Planner) topology.Change {
 		delete(p.activeMoves, log)
 		return topology.Change{}
 	}
+	if planner.IsStalled(record, &step) {
+		delete(p.activeMoves, log)
+	}
 	_, isActive := p.activeMoves[log]
 	if kind := step.Change.Kind; !isActive && (kind == topology.KindAddStandby || kind == topology.KindRequestSwitchover) {
 		if c.countFreeMoves() <= 0 {
@@ -245,17 +248,20 @@ func (c *Core) finishDrain() {
 	}
 }
 
-// planRebalance plans again once the moves of the last plan have ended, and ends the rebalance if that finds none.
+// planRebalance plans again once the moves of the last plan have ended or stalled, and ends the rebalance if that finds none.
 func (c *Core) planRebalance() {
 	p := c.leadership.placer
 	if !c.getCluster().IsRebalancing || len(p.plannedMoves) > 0 || len(p.activeMoves) > 0 || len(p.queue) > len(p.waiting) {
 		return
 	}
-	records := c.replica.listConfigurations()
-	if slices.ContainsFunc(records, placement.IsMoving) {
+	records, planner := c.replica.listConfigurations(), c.newPlanner()
+	isAwaited := func(record *topology.Configuration) bool {
+		return placement.IsMoving(record) && !planner.IsStalled(record, new(planner.PlanLog(record)))
+	}
+	if slices.ContainsFunc(records, isAwaited) {
 		return
 	}
-	if p.plannedMoves = c.newPlanner().PlanRebalance(records); len(p.plannedMoves) == 0 {
+	if p.plannedMoves = planner.PlanRebalance(records); len(p.plannedMoves) == 0 {
 		c.proposeChanges(c.newOwnChange(topology.KindFinishRebalance))
 	}
 }

@@ -277,3 +277,24 @@ func TestEveryWitnessPlacesNewLogsAwayFromALargeOne(t *testing.T) {
 		}
 	}
 }
+
+// Without a synchronous standby the primary cannot hand over, so its move to the home site waits for an operator.
+func TestBlockedMoveDoesNotHoldUpARebalance(t *testing.T) {
+	c := newPlacerCluster(t, 1)
+	c.createLogsInMain(8, 3)
+	result, err := c.submitRequest("w3", Request{Change: topology.Change{
+		Kind: topology.KindCreateLog, Name: "blocked", Placement: topology.Placement{Replicas: map[string]int{"west": 1}},
+		Settings: []topology.Setting{{Key: "sync_standbys", Value: "0"}},
+	}})
+	require.NoError(t, err)
+	c.commitChange(topology.Change{
+		Kind: topology.KindSetPlacement, Log: result.Current.Log, Placement: topology.Placement{Replicas: map[string]int{"east": 1}},
+	})
+	c.addMainNode("main-4")
+	c.commitChange(topology.Change{Kind: topology.KindRebalance})
+	c.waitUntil("the rebalance has ended", activeMoveTimeout/2, func() bool { return !c.newest.IsRebalancing })
+	require.Equal(t, "the replicas on the new node", c.countMembers(isAnyMember)["main-4"], 6)
+	require.Equal(t, "whether the blocked log is moving", slices.ContainsFunc(c.listLeaderLogs(), func(view *topology.View) bool {
+		return placement.IsMoving(&view.Configuration)
+	}), true)
+}

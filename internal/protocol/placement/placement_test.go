@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -387,4 +388,28 @@ func TestRetiringMemberThatCannotLeaveTheCommitSetBlocksItsLog(t *testing.T) {
 			t.Errorf("the step waits for %q, expected a blocked one with %q", step.WaitingFor, expected)
 		}
 	}
+}
+
+// Of four logs on three nodes, one node leads two. If the other two logs move first, it has no standby replica left to give up.
+func TestRebalanceEvensReplicasWhicheverNodesHaveThePrimaries(t *testing.T) {
+	for seed := range uint64(100) {
+		m := newModel(t, "main=3")
+		m.random = rand.New(rand.NewPCG(seed, seed))
+		for range 4 {
+			m.requireNoError(m.tryCreateLog("main=3", "", topology.Setting{Key: "sync_standbys", Value: "1"}))
+		}
+		m.addNode("main-4")
+		m.runRebalance()
+		m.requireSettled()
+		m.requireEven(m.countByNode(isReplica), "main", 0)
+	}
+}
+
+func TestRebalanceKeepsAPrimaryThatHasNoSuccessor(t *testing.T) {
+	m := newModel(t, "main=3")
+	for range 12 {
+		m.requireNoError(m.tryCreateLog("main=1", "", topology.Setting{Key: "sync_standbys", Value: "0"}))
+	}
+	m.addNode("main-4")
+	require.Equal(t, "the count of planned moves", len(m.runRebalance()), 0)
 }

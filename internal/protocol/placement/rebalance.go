@@ -28,6 +28,17 @@ func IsMoving(configuration *topology.Configuration) bool {
 		(configuration.SwitchoverTarget != 0 || slices.ContainsFunc(configuration.Members, isMoving))
 }
 
+// IsStalled reports whether a log, whose next step is step, copies nothing and may wait for an operator or for an unreachable node.
+// It must not keep other logs from moving.
+func (p *Planner) IsStalled(configuration *topology.Configuration, step *Step) bool {
+	isCopying := func(member topology.Member) bool {
+		return member.State == topology.StateJoining && p.hosts.isReachable(member.Name)
+	}
+	isAbsent := func(member topology.Member) bool { return member.Retiring && !p.hosts.isReachable(member.Name) }
+	return step.Change.Kind == "" && (step.IsBlocked || slices.ContainsFunc(configuration.Members, isAbsent)) &&
+		!slices.ContainsFunc(configuration.Members, isCopying)
+}
+
 // rebalance is a plan in the making.
 type rebalance struct {
 	*Planner
@@ -103,21 +114,26 @@ func (s *shares) transfer(from, to string, weight float64) {
 
 func (r *rebalance) evenReplicas() {
 	weights := r.computeShares(r.load.getWeight, func(*topology.Node) bool { return true })
-	for _, isStrict := range []bool{true, false} {
+	// A primary's replica goes last, since that takes a switchover. A node may have no other that can move.
+	for _, pass := range []struct{ isPrimary, isStrict bool }{{false, true}, {false, false}, {true, false}} {
 		for _, configuration := range r.logs {
+			sources := configuration.ListMembersInOrder()
+			if !pass.isPrimary || configuration.Policy.SyncStandbys == 0 {
+				sources = sources[1:]
+			}
 			if _, isMoved := r.replicaMoves[configuration.Log]; !isMoved {
-				r.moveReplica(configuration, &weights, isStrict)
+				r.moveReplica(configuration, sources, &weights, pass.isStrict)
 			}
 		}
 	}
 }
 
-// moveReplica takes a replica from the most loaded node, and one outside the commit set among equals.
-func (r *rebalance) moveReplica(configuration *topology.Configuration, weights *shares, isStrict bool) {
+// moveReplica takes the one of sources on the most loaded node, and the last among equals.
+func (r *rebalance) moveReplica(configuration *topology.Configuration, sources []*topology.Member, weights *shares, isStrict bool) {
 	weight, total := r.load.computeWeight(1, r.load.logs[configuration.Log].bytes), &r.load.total
 	tolerance := bytesTolerance * r.load.computeWeight(0, total.bytes) / r.load.computeWeight(total.replicaCount, total.bytes)
 	var best Move
-	for _, member := range slices.Backward(configuration.ListMembersInOrder()[1:]) {
+	for _, member := range slices.Backward(sources) {
 		source, isCounted := weights.byNode[member.Name]
 		if !isCounted || member.History != nil || source <= weights.meanBySite[member.Site] {
 			continue
@@ -141,6 +157,18 @@ func (r *rebalance) evenPrimaries() {
 	getCount := func(name string) float64 { return float64(r.load.getNode(name).primaryCount) }
 	isEligible := func(node *topology.Node) bool { return node.SyncEligible }
 	counts := r.computeShares(getCount, isEligible)
+	// A primary whose replica moves hands over to a synchronous standby. The next plan sees to which.
+	r.logs = slices.DeleteFunc(r.logs, func(configuration *topology.Configuration) bool {
+		members := configuration.ListMembersInOrder()
+		isMoved := r.replicaMoves[configuration.Log].From == members[0].Name
+		if isMoved {
+			counts.byNode[members[0].Name]--
+			if _, isCounted := counts.byNode[members[1].Name]; isCounted {
+				counts.byNode[members[1].Name]++
+			}
+		}
+		return isMoved
+	})
 	// movePrimaries moves each log at most once.
 	movePrimaries := func(getSite func(*topology.Configuration, *topology.Member) string, isDue func(from *topology.Member, to string) bool) {
 		r.logs = slices.DeleteFunc(r.logs, func(configuration *topology.Configuration) bool {
@@ -196,6 +224,10 @@ func (p *Planner) PlanMove(configuration *topology.Configuration, move Move) (ch
 		change = topology.Change{Kind: topology.KindRequestSwitchover, Name: move.To, Reason: reason + " moves the primary"}
 	}
 	l := &logPlanner{Planner: p, view: topology.NewView(p.cluster, configuration)}
-	isDue = move.IsPrimary == (source.ID == configuration.Primary().Member) && l.propose(change)
+	if source.ID == configuration.Primary().Member {
+		isDue = configuration.Policy.SyncStandbys > 0 && l.propose(change)
+	} else {
+		isDue = !move.IsPrimary && l.propose(change)
+	}
 	return l.step.Change, isDue
 }
