@@ -413,3 +413,13 @@ func TestRebalanceKeepsAPrimaryThatHasNoSuccessor(t *testing.T) {
 	m.addNode("main-4")
 	require.Equal(t, "the count of planned moves", len(m.runRebalance()), 0)
 }
+
+func TestUnreachableReplicaHasItsSuccessorBeforeItMayLoseHistory(t *testing.T) {
+	m, name := newModelWithLeavingStandby(t, "", "7d")
+	require.NoError(t, m.tryChangeCluster(topology.Change{Kind: topology.KindRemoveStandby, Name: name, AllowHistoryLoss: true}))
+	delete(m.hosts, name)
+	for !m.logs[0].FindMemberByName(name).MayLoseHistory {
+		require.Equal(t, "whether a step is due", m.takeStep(0), true)
+	}
+	require.Equal(t, "whether the window has a successor", m.logs[0].HasWindowSuccessor(m.logs[0].FindMemberByName(name)), true)
+}

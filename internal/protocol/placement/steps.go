@@ -193,10 +193,19 @@ func (l *logPlanner) removeMember(member *topology.Member) bool {
 	return l.propose(change)
 }
 
-// mayLoseHistory uses the operator's permission only where waiting cannot save the log.
+// mayLoseHistory uses the operator's permission only where waiting cannot save the log. A window first gets its successor, if a node can
+// take it, because the primary uses the permission for such a member only while it is silent.
 func (l *logPlanner) mayLoseHistory(member *topology.Member) bool {
 	node := l.cluster.FindNode(member.Name)
-	return node != nil && node.MayLoseHistory && (!l.hosts.isReachable(member.Name) || !l.view.HasWindowSuccessor(member))
+	switch {
+	case node == nil || !node.MayLoseHistory:
+		return false
+	case l.view.HasWindowSuccessor(member):
+		return !l.hosts.isReachable(member.Name)
+	}
+	return !slices.ContainsFunc(l.missing, func(other candidate) bool {
+		return l.hosts.isReachable(other.Name) && l.view.FindMemberByName(other.Name) == nil
+	})
 }
 
 // dropUnreachable does not wait for a replacement, because log is held for the member meanwhile.

@@ -364,7 +364,9 @@ func (c *Configuration) findAssessedLoss(a *assessment, change Change) ids.Range
 // waits for the policy's window to have its copies, as far as holderCount other members allow.
 func (c *Configuration) MayLeave(member *Member, copies []Copy, holderCount int) bool {
 	a := c.assessCopies(member.ID, copies)
-	if !member.MayLoseHistory && len(a.findLastCopies()) > 0 {
+	// The witnesses pass on a node's permission after a short silence, but it applies only where no move can keep the log.
+	isMovable := member.AwaitsGuard && !a.subject.IsSilent && c.HasWindowSuccessor(member)
+	if (!member.MayLoseHistory || isMovable) && len(a.findLastCopies()) > 0 {
 		return false
 	}
 	expectedCount := min(c.Policy.SyncStandbys+1, holderCount)

@@ -229,6 +229,30 @@ func TestTombstoneOfAReplicaLastsWhileItsNodeIsInTheCluster(t *testing.T) {
 	require.Equal(t, "the oldest tombstone", current.Tombstones[0].Member.Name, "node-0")
 }
 
+// The witnesses pass the permission on while the node is unreachable, and it may return before the removal completes.
+func TestPermissionFromTheWitnessesLapsesWhileAMoveCanKeepTheWindow(t *testing.T) {
+	current := applyChanges(t, newTestLog(t), Change{Kind: KindSetPolicy, Key: "history_bytes", Value: "1MiB"},
+		Change{Kind: KindSetMember, Name: "east-1", Key: "history", Value: "7d"},
+		Change{Kind: KindSetMember, Name: "main-2", Key: "history", Value: "7d"},
+		Change{Kind: KindRemoveStandby, Name: "east-1", AllowHistoryLoss: true})
+	listCopies := func(isSilent bool) (copies []Copy) {
+		for _, member := range current.Members {
+			described := makeCopy(member.ID, 900, 1000)
+			if member.Name == "east-1" {
+				described.Ranges, described.IsSilent = makeRanges(0, 1000), isSilent
+			}
+			described.Epoch, described.IsCurrent = current.Epoch, !described.IsSilent
+			copies = append(copies, described)
+		}
+		return copies
+	}
+	mayLeave := func(isSilent bool) bool { return current.MayLeave(current.FindMemberByName("east-1"), listCopies(isSilent), 3) }
+	require.Equal(t, "whether it may leave while it is silent, and once it answers", []bool{mayLeave(true), mayLeave(false)}, []bool{true, false})
+
+	current = applyChanges(t, current, Change{Kind: KindRemoveStandby, Name: "east-1", AllowHistoryLoss: true, Copies: listCopies(false)})
+	require.Equal(t, "whether it may leave with an operator's permission for this log", mayLeave(false), true)
+}
+
 func TestPrimaryGuardsARemovalThatHadNoEvidence(t *testing.T) {
 	newPoint := func(offset int) ids.Point {
 		return ids.Point{Position: ids.Position(offset), Offset: ids.Offset(offset)}

@@ -61,7 +61,8 @@ func removeStandby(c *Configuration, change Change) error {
 	if err != nil {
 		return err
 	}
-	if member.Retiring && (member.MayLoseHistory || !change.AllowHistoryLoss) {
+	isPermitted := member.MayLoseHistory && (!member.AwaitsGuard || c.defersGuard(change)) // One with evidence has no condition.
+	if member.Retiring && (isPermitted || !change.AllowHistoryLoss) {
 		return ErrAlreadyDone
 	}
 	member.MayLoseHistory, member.AwaitsGuard = change.AllowHistoryLoss, c.defersGuard(change) && (member.AwaitsGuard || !member.Retiring)

@@ -118,6 +118,10 @@ func setLogPolicy(c *View, change Change) error {
 	}
 	count := min(c.countCommitSetCandidates(), c.CountEligibleNodes()) // A replica on a leaving node may not be retiring yet.
 	if c.Policy.SyncStandbys > previous.SyncStandbys && count <= c.Policy.SyncStandbys {
+		if count < c.CountEligibleNodes() && !c.GetPlacement().IsAll {
+			return Refuse("the primary and sync_standbys = %d need %d active replicas on sync_eligible data nodes, and there are %d; "+
+				"first run `epochlog log place %s --replicas SITE=COUNT,... --wait`", c.Policy.SyncStandbys, c.Policy.SyncStandbys+1, count, c.Name)
+		}
 		return Refuse("the primary and sync_standbys = %d need %d active sync_eligible data nodes, and there are %d", c.Policy.SyncStandbys, c.Policy.SyncStandbys+1, count)
 	}
 	if c.Policy.SyncStandbys == 0 && previous.SyncStandbys > 0 && c.FindMember(c.Primary().Member).Retiring {
