@@ -346,6 +346,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A read stayed on a node whose archive connection hung](bugs/bug-reader-stays-on-hung-store.md)
 - [The receiver never resumed a bulk load over a slow link](bugs/bug-reattach-on-slow-link.md)
 - [The receiver never resumed over a slow, buffered link](bugs/bug-reattach-times-out-while-draining.md)
+- [A rebalance ended with a node short of a replica, or did not end](bugs/bug-rebalance-ends-unevenly.md)
 - [The receiver needed the log's oldest record](bugs/bug-receiver-needs-oldest-record.md)
 - [The receiver's setup could fail forever](bugs/bug-receiver-setup-timeout.md)
 - [Receivers with different roles count as duplicate standbys](bugs/bug-receivers-with-different-roles.md)
@@ -386,6 +387,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A resumed read failed as lagging, or hung](bugs/bug-resumed-read-is-lagging.md)
 - [A repeated restore deleted a running database](bugs/bug-resumed-restore-deletes-database.md)
 - [A retry by name could delete or trim the next log of that name](bugs/bug-retry-reaches-next-log.md)
+- [A removed node that returned in time lost its history window](bugs/bug-returning-node-loses-its-window.md)
 - [A returning site undid an override](bugs/bug-returning-site-undoes-override.md)
 - [A reused address stopped the discovery through witnesses](bugs/bug-reused-address.md)
 - [A reused sequence was acknowledged, and its records were dropped](bugs/bug-reused-sequence-is-saved.md)
