@@ -387,6 +387,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A resumed read failed as lagging, or hung](bugs/bug-resumed-read-is-lagging.md)
 - [A repeated restore deleted a running database](bugs/bug-resumed-restore-deletes-database.md)
 - [A retry by name could delete or trim the next log of that name](bugs/bug-retry-reaches-next-log.md)
+- [A log that returned to a node could lose its journaled records to old pages](bugs/bug-returning-log-replays-old-pages.md)
 - [A removed node that returned in time lost its history window](bugs/bug-returning-node-loses-its-window.md)
 - [A returning site undid an override](bugs/bug-returning-site-undoes-override.md)
 - [A reused address stopped the discovery through witnesses](bugs/bug-reused-address.md)

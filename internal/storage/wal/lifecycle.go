@@ -2,12 +2,14 @@ package wal
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -18,9 +20,13 @@ import (
 //
 //  1. Its pages stay in the journal until the marker is durable. Until then, a crash brings back all its durable log.
 //  2. The marker is removed last, so recovery finishes a deletion, and never opens a part of a log.
-//  3. A log can return to a node under the same ID. Its first manifest has a fence that voids the pages of the earlier one.
+//  3. A log can return to a node under the same ID. Its first manifest has a fence that voids the pages of the earlier one,
+//     even if the last start could not read them.
 //  4. Every earlier build refuses the manifest of ids.DefaultLog before such a log exists. It would run the log as a copy of that one.
 const deletionMarkerName = "deleted"
+
+// deletedGenerationKey is the key in the metadata of a journalGeneration that no page of a deleted log exceeds.
+const deletedGenerationKey = "deleted-generation"
 
 // maxConcurrentLogs is how many logs are opened or deleted at once. The file system shares their syncs.
 const maxConcurrentLogs = 32
@@ -145,8 +151,7 @@ func (l *Log) createManifest() error {
 	if err := l.fs.MkdirAll(l.directory); err != nil {
 		return err
 	}
-	first := manifest{fence: journalFence{generation: s.journal.lastGenerations[l.id]}}
-	first.fence.generation = selectContent(s.journal.recovered.pages[l.id], first.fence).generation
+	first := manifest{fence: journalFence{generation: max(s.findLastGeneration(l.id), s.getDeletedGeneration())}}
 	return vfs.WriteFileAtomic(l.fs, filepath.Join(l.directory, manifestName), bytes.Repeat(first.encode(l.computeManifestBytes(0)), 2))
 }
 
@@ -177,6 +182,7 @@ func (s *Store) DeleteLogs(logIDs []ids.LogID) (logErrors []error) {
 	defer s.mutex.Unlock()
 	logErrors = make([]error, len(logIDs))
 	s.closeLogs(logIDs)
+	s.raiseDeletedGeneration(logIDs)
 	s.runForEach(len(logIDs), func(index int) { logErrors[index] = s.markDeleted(logIDs[index]) })
 	for index, id := range logIDs {
 		if logErrors[index] == nil {
@@ -193,6 +199,28 @@ func (s *Store) DeleteLogs(logIDs []ids.LogID) (logErrors []error) {
 		}
 	})
 	return logErrors
+}
+
+func (s *Store) getDeletedGeneration() (generation journalGeneration) {
+	_ = json.Unmarshal(s.metadata.GetValue(deletedGenerationKey), &generation) // It is absent until the first deletion.
+	return generation
+}
+
+// raiseDeletedGeneration preserves what the fences of logIDs, which are closed, say about their pages.
+func (s *Store) raiseDeletedGeneration(logIDs []ids.LogID) {
+	var highest journalGeneration
+	for _, id := range logIDs {
+		highest = max(highest, s.findLastGeneration(id)+1) // Pages that the start could not read may be one above the fence.
+	}
+	if s.lock != nil && highest > s.getDeletedGeneration() && s.metadata.hasContent() {
+		// A full volume needs the deletion, whose own commit then includes this.
+		_ = s.metadata.Commit(MetadataValues{deletedGenerationKey: strconv.AppendUint(nil, uint64(highest), 10)})
+	}
+}
+
+// findLastGeneration is for a log that is not open.
+func (s *Store) findLastGeneration(id ids.LogID) journalGeneration {
+	return selectContent(s.journal.recovered.pages[id], journalFence{generation: s.journal.lastGenerations[id]}).generation
 }
 
 // markDeleted also marks a log that has lost its files, because only finishDeletion deletes its metadata.
@@ -222,8 +250,7 @@ func (s *Store) markDeleted(id ids.LogID) error {
 
 // releaseDeletedPages lets the ring overwrite the pages of a log that no start will recover.
 func (s *Store) releaseDeletedPages(id ids.LogID) {
-	j := &s.journal
-	last := selectContent(j.recovered.pages[id], journalFence{generation: j.lastGenerations[id]}).generation
+	j, last := &s.journal, s.findLastGeneration(id)
 	if delete(j.recovered.pages, id); last > 0 {
 		j.lastGenerations[id] = last
 	}

@@ -135,6 +135,30 @@ func TestLogThatReturnsUnderItsIDHasNoneOfItsOldPages(t *testing.T) {
 	}
 }
 
+func TestLogThatReturnsOutranksOldPagesThatTheStartCouldNotRead(t *testing.T) {
+	t.Parallel()
+	first, old := newDeletableLog(t)
+	for range 3 {
+		require.NoError(t, old.Truncate(old.getPoint(len(old.batches)-1)))
+		appendAndJournal(t, old.Log, old.batches[len(old.batches)-1].Bytes)
+	}
+	require.NoError(t, first.store.DeleteLog(secondLogID))
+	first.memory.SetFault(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationRead && filepath.Base(path) == journalName {
+			return syscall.EIO
+		}
+		return nil
+	})
+	first.crashAndOpen(t)
+	first.memory.SetFault(nil)
+	second := &testLog{history: old.fork(), memory: first.memory, Log: openSecondLog(t, first.Log)}
+	second.batches = second.batches[:len(old.batches)-1]
+	appendAndFlush(t, second.Log, second.getBytes(0, len(second.batches)))
+	appendAndJournal(t, second.Log, second.addRecords(100))
+	first.memory.Crash()
+	requireContent(t, openSecondLog(t, openLog(t, first.memory)), second.history)
+}
+
 func TestDeletionKeepsQuarantinesAndTheDefaultLog(t *testing.T) {
 	t.Parallel()
 	first, second := newLogPair(t)
