@@ -246,7 +246,9 @@ func TestPermissionFromTheWitnessesLapsesWhileAMoveCanKeepTheWindow(t *testing.T
 		}
 		return copies
 	}
-	mayLeave := func(isSilent bool) bool { return current.MayLeave(current.FindMemberByName("east-1"), listCopies(isSilent), 3) }
+	mayLeave := func(isSilent bool) bool {
+		return current.MayLeave(current.FindMemberByName("east-1"), listCopies(isSilent), 3)
+	}
 	require.Equal(t, "whether it may leave while it is silent, and once it answers", []bool{mayLeave(true), mayLeave(false)}, []bool{true, false})
 
 	current = applyChanges(t, current, Change{Kind: KindRemoveStandby, Name: "east-1", AllowHistoryLoss: true, Copies: listCopies(false)})
