@@ -65,7 +65,7 @@ func (r *Replica) GetArchiveView() archiver.View {
 
 // ReportArchiveRead implements reads.Replica. The reader learns of a bad object once no crash can end the hold of its log.
 func (r *Replica) ReportArchiveRead(err error) (isDurable bool) {
-	r.post(func(now time.Time) { r.core.GetArchiver().HandleRead(now, err) })
+	r.post(func(now time.Time) { r.core.HandleArchiveRead(now, err) })
 	if _, isUnreadable := errors.AsType[*archive.UnreadableError](err); !isUnreadable {
 		return true
 	}

@@ -44,8 +44,9 @@ type event struct {
 type committer struct {
 	queue    eventQueue
 	hostCore *hostcore.Core
-	// running holds the replicas that have not stopped.
-	running []*Replica
+	timers   timerHeap
+	// dueReplicas only saves allocations.
+	dueReplicas []*Replica
 	// active holds the replicas that have had an event in this round, or are busy.
 	active []*Replica
 	// hasEvents is set by each event whose output has not been taken.

@@ -129,7 +129,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 func (h *Host) newLinkHub() *links.Hub {
 	return &links.Hub{
 		Lifetime: h.lifetime, Dialer: h.dialer, Pollers: h.pollers, Bandwidth: h.bandwidth, CreditBytes: replication.DefaultCreditBytes, Logger: h.logger,
-		Post: h.post, Start: h.workers.start, CountSentBytes: h.metrics.linkBytes.Add,
+		Monitor: h.hostCore.GetMonitor(), Post: h.post, Start: h.workers.start, CountSentBytes: h.metrics.linkBytes.Add,
 		FindReplica: func(log ids.LogID) *links.Replica {
 			if r := h.FindReplica(log); r != nil {
 				return &r.linkEnd

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/hostcore"
@@ -63,7 +62,7 @@ func (h *Host) updateReplicas(now time.Time, ready *hostcore.Ready) {
 	}
 	for _, opened := range ready.Opened {
 		r := h.newReplica(now, opened)
-		h.running = append(h.running, r)
+		r.scheduleTick(now, replication.TickInterval)
 		h.replicas.add(r)
 		h.announceLocation(r.GetLogID())
 		r.startEvent()
@@ -72,10 +71,8 @@ func (h *Host) updateReplicas(now time.Time, ready *hostcore.Ready) {
 		r := stopped.Shell.(*Replica)
 		h.replicas.remove(r)
 		r.cancel(errReplicaStopped)
+		r.scheduleTick(now, replication.NoTick)
 		h.announceLocation(r.GetLogID())
-	}
-	if len(ready.Stopped) > 0 {
-		h.running = slices.DeleteFunc(h.running, func(r *Replica) bool { return r.lifetime.Err() != nil })
 	}
 }
 

@@ -46,7 +46,9 @@ type Replica struct {
 	// isAwaited is true while committer.awaitedCount includes it.
 	isAwaited bool
 	// isViewStale is true after an event that may have changed what can be read.
-	isViewStale  bool
+	isViewStale bool
+	// timerIndex is its index in committer.timers, or -1.
+	timerIndex   int
 	nextTickAt   time.Time
 	tickInterval time.Duration
 	maintained   wal.State
@@ -63,7 +65,7 @@ type Replica struct {
 
 func (h *Host) newReplica(now time.Time, opened *hostcore.Replica) *Replica {
 	log := opened.Log
-	r := &Replica{host: h, opened: opened, core: opened.Node, stopYielding: func() {}}
+	r := &Replica{host: h, opened: opened, core: opened.Node, timerIndex: -1, stopYielding: func() {}}
 	opened.Shell = r
 	r.lifetime, r.cancel = context.WithCancelCause(h.lifetime)
 	r.disk = replication.Disk{Log: log, Identities: h.storage.Identities, Archive: h.newArchiveAccess(r.lifetime, log)}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/poller"
@@ -22,21 +24,34 @@ func (h *Host) tickReplicas(now time.Time) {
 	h.nextTickAt = now.Add(time.Hour)
 	h.hostCore.Tick(now)
 	h.advanceTicker(now, now.Add(h.hostCore.GetTickInterval()))
-	for _, r := range h.running {
-		if r.nextTickAt.Sub(now) < replication.TickInterval/2 { // The timer has another clock than now.
-			r.startEvent()
-			h.hostCore.TickReplica(now, r.opened)
-			r.noteLogChanges(now)
-			r.scheduleTick(now, r.core.GetTickInterval())
-		}
-		h.advanceTicker(now, r.nextTickAt)
+	due := h.dueReplicas
+	for len(h.timers) > 0 && h.timers[0].nextTickAt.Sub(now) < replication.TickInterval/2 { // The timer has another clock than now.
+		due = append(due, heap.Pop(&h.timers).(*Replica))
+	}
+	for _, r := range due {
+		r.startEvent()
+		h.hostCore.TickReplica(now, r.opened)
+		r.noteLogChanges(now)
+		r.scheduleTick(now, r.core.GetTickInterval())
+	}
+	h.dueReplicas = slices.Delete(due, 0, len(due))
+	if len(h.timers) > 0 {
+		h.advanceTicker(now, h.timers[0].nextTickAt)
 	}
 }
 
 // scheduleTick keeps the phase of the ticks that an idle replica skips, so a record
 // after a pause is shipped as soon as any other.
 func (r *Replica) scheduleTick(now time.Time, interval time.Duration) {
-	r.tickInterval, r.nextTickAt = interval, now.Add(interval-now.Sub(r.host.startedAt)%replication.TickInterval)
+	if r.timerIndex >= 0 {
+		heap.Remove(&r.host.timers, r.timerIndex)
+	}
+	r.tickInterval = interval
+	if interval == replication.NoTick || r.lifetime.Err() != nil {
+		return
+	}
+	r.nextTickAt = now.Add(interval - now.Sub(r.host.startedAt)%replication.TickInterval)
+	heap.Push(&r.host.timers, r)
 	r.host.advanceTicker(now, r.nextTickAt)
 }
 
@@ -46,4 +61,31 @@ func (h *Host) advanceTicker(now, deadline time.Time) {
 		h.nextTickAt = deadline
 		h.ticker.Reset(deadline.Sub(now))
 	}
+}
+
+// timerHeap holds the replicas that need a tick, the earliest first. It implements heap.Interface.
+type timerHeap []*Replica
+
+func (t *timerHeap) Len() int { return len(*t) }
+
+func (t *timerHeap) Less(left, right int) bool {
+	return (*t)[left].nextTickAt.Before((*t)[right].nextTickAt)
+}
+
+func (t *timerHeap) Swap(left, right int) {
+	replicas := *t
+	replicas[left], replicas[right] = replicas[right], replicas[left]
+	replicas[left].timerIndex, replicas[right].timerIndex = left, right
+}
+
+func (t *timerHeap) Push(element any) {
+	r := element.(*Replica)
+	r.timerIndex, *t = len(*t), append(*t, r)
+}
+
+func (t *timerHeap) Pop() any {
+	last := len(*t) - 1
+	r := (*t)[last]
+	r.timerIndex, *t = -1, slices.Delete(*t, last, last+1)
+	return r
 }

@@ -19,6 +19,8 @@ type hostShell struct {
 	sinceCoreTick time.Duration
 	// hasEvents is set when hostCore has given a replica an event.
 	hasEvents bool
+	// heartbeatEnds holds its ends of the connections to other nodes.
+	heartbeatEnds []*heartbeatEnd
 	networkScheduler
 	journalQueue
 }

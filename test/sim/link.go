@@ -29,6 +29,7 @@ func (n *nodeShell) dialLink(link *replication.Link) {
 	local.socket = n.dial(link.Peer, local, n.sim.acceptAtReplica(func(remote *nodeShell, accepted *socket) socketHandler {
 		end := &linkEnd{node: remote, socket: accepted, isConnected: true}
 		end.link = remote.core.Accept(n.host.Name, end)
+		shareConnection(local, end)
 		return end
 	}))
 	local.socket.node = n

@@ -11,6 +11,7 @@ const quickLogSeedCount = 70
 
 // requiredLogStates must each be reached by the quick set.
 var requiredLogStates = []string{
+	"heartbeat covered a quiescent log",
 	"epoch: create_log", "epoch: delete_log", "epoch: set_placement", "epoch: rebalance", "epoch: finish_drain",
 	"name of a deleted log was reused", "files of a replica were deleted",
 	"witnesses moved a log: add_standby", "witnesses moved a log: remove_standby",

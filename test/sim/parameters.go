@@ -47,6 +47,8 @@ type parameters struct {
 	appendInterval, readInterval time.Duration
 	maxRecordBytes               int
 	conditionalRate, cancelRate  float64
+	// The load of each log alternates between busyDuration and a pause of idleDuration, unless that is 0.
+	busyDuration, idleDuration time.Duration
 	// closeRate is the chance that a writer becomes a new producer before a burst.
 	closeRate float64
 	// writerBufferBytes is the Options.BufferBytes of each writer, or 0 for no limit.
@@ -87,6 +89,7 @@ func drawParameters(seed uint64) parameters {
 	p.drawMachines(deriveStream(seed, "machines"))
 	p.drawLoad(deriveStream(seed, "load").random)
 	p.drawWideArea(deriveStream(seed, "wide area"))
+	p.drawIdlePeriods(deriveStream(seed, "idle periods"))
 
 	p.faults = drawSubset(seed, "faults", faultActions)
 	p.operatorActions = drawSubset(seed, "operator actions", operatorActions)

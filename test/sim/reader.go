@@ -135,9 +135,14 @@ func (r *reader) handleRefusal(refusal *wire.Error) {
 func (s *logSimulation) queryBounds() {
 	s.schedule(s.drawScale(20*time.Millisecond, time.Second), s.queryBounds)
 	leaders := selectElements(s.hosts, func(h *host) bool { return s.getNode(h) != nil && s.getNode(h).isPrimary })
-	if len(leaders) == 0 {
+	if len(leaders) == 0 || s.skipsQueries && !s.isHealed || s.isInIdlePeriod() && s.drawChance(0.9) { // A query wakes the log.
 		return
 	}
 	n := s.getNode(drawElement(s.random, leaders...))
-	n.runStep(func() { n.core.ConfirmBounds(n.readClock(), n.startOffsetQuery()) })
+	n.runStep(func() {
+		if n.core.IsQuiescent() {
+			s.count("quiescent primary was asked for its bounds")
+		}
+		n.core.ConfirmBounds(n.readClock(), n.startOffsetQuery())
+	})
 }

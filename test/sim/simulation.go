@@ -42,7 +42,9 @@ type simulation struct {
 	frameBuffer   []byte
 	store         *objectStore
 	isLoadEnabled bool
-	isHealed      bool
+	// skipsQueries stops the linearizable queries, which wake an idle log.
+	skipsQueries bool
+	isHealed     bool
 	// isReplicationSettled is true while only work on history is left after the faults.
 	isReplicationSettled bool
 

@@ -37,7 +37,7 @@ func getQuickSeedCount() uint64 {
 // requiredStates must each be reached by the quick set. A change that makes the
 // faults miss would otherwise pass in silence.
 var requiredStates = []string{
-	"candidate was warm",
+	"candidate was warm", "heartbeat covered a quiescent log", "quiescent primary was asked for its bounds",
 	"epoch: failover", "epoch: recover", "epoch: switchover", "epoch: trust_disks", "epoch: allow_data_loss",
 	"epoch: drop_hold", "epoch: finish_join", "epoch: remove_standby", "epoch: readmit_witness", "epoch: remove_witness",
 	"running primary was deposed", "retry was deduplicated", "append with an unknown outcome was saved later", "append refused",

@@ -131,7 +131,7 @@ func (w *writer) queryBounds() {
 func (w *writer) generateLoad() {
 	s := w.sim
 	w.schedule(s.drawDuration(0, 2*s.appendInterval), w.generateLoad)
-	if !s.isLoadEnabled || s.isDeleted() && s.now > s.epochs[len(s.epochs)-1].committedAt+deletedLogLoadTime {
+	if !s.isLoadEnabled || s.isInIdlePeriod() || s.isDeleted() && s.now > s.epochs[len(s.epochs)-1].committedAt+deletedLogLoadTime {
 		return
 	}
 	if s.drawChance(s.cancelRate) {

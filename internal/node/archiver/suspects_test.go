@@ -182,11 +182,11 @@ func (f *fixture) exchangeReports(worker *Worker) {
 
 func TestReaderIsAnsweredOnceItsLogIsHeld(t *testing.T) {
 	f, worker := newHoldingFixture(), NewWorker(slog.New(slog.DiscardHandler))
-	worker.suspects <- newRanges(10, 20)[0]
+	worker.getSuspectQueue() <- newRanges(10, 20)[0]
 	f.exchangeReports(worker)
 	require.Equal(t, "whether log that no member has awaits a commit", worker.HasUnheldSuspects(), false)
 
-	worker.suspects <- newRanges(100, 110)[0]
+	worker.getSuspectQueue() <- newRanges(100, 110)[0]
 	f.exchangeReports(worker)
 	require.Equal(t, "whether the log of a member awaits a commit", worker.HasUnheldSuspects(), true)
 	f.commitDueChange(t, 0)
@@ -202,7 +202,7 @@ func TestLogWhoseRemovalIsProposedIsNotHeld(t *testing.T) {
 	f.advance(0)
 	_, isProposed := f.FindChange(f.now.Add(suspectCommitInterval), &f.Cluster)
 	require.Equal(t, "whether the removal is proposed", isProposed, true)
-	worker.suspects <- object[0]
+	worker.getSuspectQueue() <- object[0]
 	f.exchangeReports(worker)
 	require.Equal(t, "whether the failure awaits a commit", worker.HasUnheldSuspects(), true)
 	f.commitDueChange(t, 0)
@@ -215,7 +215,7 @@ func TestEveryOneOfManyScatteredFailuresIsHeld(t *testing.T) {
 	var failed ids.RangeSet
 	for index := range suspectQueueLength {
 		failed = append(failed, newRanges(100+20*index, 110+20*index)...)
-		worker.suspects <- failed[index]
+		worker.getSuspectQueue() <- failed[index]
 	}
 	f.exchangeReports(worker)
 	require.Equal(t, "suspects in the report", len(worker.GetReport().Suspects.GetList()), maxSuspectCount+1)
@@ -232,7 +232,7 @@ func TestReleaseAfterAFailoverNamesNoLogBetweenMergedSuspects(t *testing.T) {
 		var failed ids.RangeSet
 		for index := range failureCount {
 			failed = append(failed, newRanges(100+20*index, 110+20*index)...)
-			worker.suspects <- failed[index]
+			worker.getSuspectQueue() <- failed[index]
 		}
 		f.exchangeReports(worker)
 		f.commitDueChange(t, 0)
@@ -246,7 +246,7 @@ func TestReleaseAfterAFailoverNamesNoLogBetweenMergedSuspects(t *testing.T) {
 
 func TestFailedReadIsVolatileUntilItIsStoredOrHeld(t *testing.T) {
 	f, worker := newHoldingFixture(), NewWorker(slog.New(slog.DiscardHandler))
-	worker.suspects <- newRanges(100, 110)[0]
+	worker.getSuspectQueue() <- newRanges(100, 110)[0]
 	require.Equal(t, "queued", worker.HasVolatileSuspects(nil), true)
 	f.exchangeReports(worker)
 	require.Equal(t, "reported", worker.HasVolatileSuspects(nil), true)

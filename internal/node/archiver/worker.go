@@ -74,7 +74,15 @@ type Worker struct {
 
 // NewWorker returns a Worker for a node that has no configuration yet.
 func NewWorker(logger *slog.Logger) *Worker {
-	return &Worker{logger: logger, suspects: make(chan ids.Range, suspectQueueLength)}
+	return &Worker{logger: logger}
+}
+
+// getSuspectQueue allocates the queue, which would be the largest part of a replica without an archive.
+func (w *Worker) getSuspectQueue() chan<- ids.Range {
+	if w.suspects == nil {
+		w.suspects = make(chan ids.Range, suspectQueueLength)
+	}
+	return w.suspects
 }
 
 // Reconfigure returns the Worker for next. previous may be nil.
@@ -352,7 +360,7 @@ func (w *Worker) startCheck(local *Local, isStale bool, checks *queue) Job {
 				w.report.Write, w.writeCheckAt = describeFailure(writeError), now.Add(writeCheckInterval)
 			}
 			if err == nil {
-				handle.Suspects, handle.Stalls = w.suspects, &w.stalls
+				handle.Suspects, handle.Stalls = w.getSuspectQueue(), &w.stalls
 				w.handle, w.report.ID, w.checkAt = handle, handle.ID, now.Add(checkInterval)
 			} else if failure.Fault == wire.ArchiveNoAccess || isStale {
 				w.handle, w.report.ID = nil, ""

@@ -100,6 +100,15 @@ func (s *Selector) Select(now time.Time, cluster Cluster) (standbys []topology.P
 	return s.orderSuccession(selected), strings.Join(causes, "; ")
 }
 
+// IsStable reports whether time alone, or a contact with the witnesses, cannot change the result of the last Select.
+func (s *Selector) IsStable(now time.Time) bool {
+	hasRemoteIncumbent := slices.ContainsFunc(s.cluster.Standbys, func(m *Member) bool { return m.isIncumbent && !m.isLocal })
+	return !slices.ContainsFunc(s.cluster.Standbys, func(m *Member) bool {
+		mayReturnToSite := hasRemoteIncumbent && m.isLocal && !m.isIncumbent && m.Member.CanEnterCommitSet()
+		return mayReturnToSite || m.probation > 0 || !m.droppedUntil.IsZero() || m.isUnderReview(now)
+	})
+}
+
 func (s *Selector) observeCluster(now time.Time, cluster Cluster) {
 	configuration := cluster.Configuration
 	s.cluster, s.isBlocked = cluster, len(configuration.CommitSet) <= configuration.Policy.SyncStandbys

@@ -10,7 +10,7 @@ import (
 const (
 	// minStoreInterval bounds the writes that compete with flushes.
 	minStoreInterval = time.Second
-	// maxStoreInterval bounds the age that a restart takes off the log.
+	// maxStoreInterval bounds the age that a restart takes off a log that grows.
 	maxStoreInterval = time.Minute
 )
 
@@ -68,6 +68,12 @@ func (k *Keeper) findOldestSegment() *ids.Point {
 // first account is stored at once: without one, nothing says what that holder had if it loses its disk.
 func (k *Keeper) IsSnapshotDue(r *Replica) bool {
 	age, segmentBytes := r.Now.Sub(k.storedAt), r.Configuration.Policy.SegmentBytes
-	return age >= maxStoreInterval || k.ledger.CountReports() > k.stored.Ledger.CountReports() || age >= minStoreInterval && (!k.stored.Ledger.IsCloseTo(k.ledger, segmentBytes) ||
-		k.stored.EmptyEpoch != k.emptyEpoch || measureDistance(k.stored.Saved, r.Saved.Position) >= segmentBytes)
+	if age >= maxStoreInterval {
+		if snapshotAt := k.findSnapshotTime(r); !snapshotAt.IsZero() && !r.Now.Before(snapshotAt) {
+			return true
+		}
+	}
+	return k.ledger.CountReports() > k.stored.Ledger.CountReports() ||
+		age >= minStoreInterval && (!k.stored.Ledger.IsCloseTo(k.ledger, segmentBytes) ||
+			k.stored.EmptyEpoch != k.emptyEpoch || measureDistance(k.stored.Saved, r.Saved.Position) >= segmentBytes)
 }

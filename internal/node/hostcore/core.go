@@ -35,6 +35,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/node/archiver"
 	"github.com/epochlog/epochlog/internal/node/authority"
+	"github.com/epochlog/epochlog/internal/node/quiescence"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -44,7 +45,7 @@ import (
 
 // Options configures a Core.
 type Options struct {
-	// Replica holds the options that all replicas share. The Core sets those of each log, CountContacts, HostStartedAt and ArchiveSchedule.
+	// Replica holds the options that all replicas share. The Core sets those of each log, and those that describe the host.
 	Replica replication.Options
 	// Seeds are the witnesses of the configuration file.
 	Seeds []wire.Endpoint
@@ -105,6 +106,8 @@ type Core struct {
 	// isMember is true while defaultReplica is a confirmed member.
 	isMember bool
 
+	monitor *quiescence.Monitor
+
 	pastRemovals pastRemovals
 	inventory    wire.Inventory
 	savedOffsets wire.SavedOffsets
@@ -122,6 +125,8 @@ func NewCore(options Options, logs []StoredLog, now time.Time) *Core {
 	c.incarnations, c.cluster = map[ids.LogID]ids.Incarnation{}, logs[0].Identity.ClusterRecord
 	c.pastRemovals = logs[0].pastRemovals
 	c.options.Replica.HostStartedAt, c.options.Replica.ArchiveSchedule = now, new(archiver.Schedule)
+	c.monitor = quiescence.NewMonitor(now, c.activateReplica)
+	c.options.Replica.Monitor = c.monitor
 	c.options.Replica.CountContacts = func(now time.Time) int { return c.witnesses.CountContacts(now) }
 	c.finishOpening(now, c.addSlot(ids.DefaultLog), logs[0])
 	c.defaultReplica = c.ready.Opened[0]
@@ -135,6 +140,7 @@ func NewCore(options Options, logs []StoredLog, now time.Time) *Core {
 
 // Tick runs the host's timers.
 func (c *Core) Tick(now time.Time) {
+	c.monitor.Tick(now)
 	c.pollWitnesses(now)
 	c.retryFailures(now)
 	c.isReadDue = true
@@ -145,7 +151,7 @@ func (c *Core) GetTickInterval() time.Duration {
 	if len(c.reading) > 0 {
 		return replication.TickInterval
 	}
-	return 10 * replication.TickInterval
+	return quiescence.Interval
 }
 
 // TickReplica runs the timers of a replica, as often as its Node asks.
@@ -180,6 +186,7 @@ func (c *Core) HandleOutput(now time.Time, r *Replica, output *replication.Ready
 // TakeReady returns what the events since the last call have caused. The caller takes the
 // replicas' output first, so that their proposals share messages.
 func (c *Core) TakeReady(now time.Time) (ready Ready) {
+	c.monitor.AnnounceStarts(now)
 	c.sendProposals()
 	c.requestReads(now)
 	c.startJob()
@@ -246,6 +253,16 @@ func (c *Core) ListReplicas() (replicas []*Replica) {
 		}
 	}
 	return replicas
+}
+
+// GetMonitor returns what makes the session of each connection between replicas.
+func (c *Core) GetMonitor() *quiescence.Monitor { return c.monitor }
+
+func (c *Core) activateReplica(log ids.LogID) quiescence.Replica {
+	if s := c.slots[log]; s != nil && s.phase == phaseRunning {
+		return c.startEvent(s.replica)
+	}
+	return nil
 }
 
 func (c *Core) startEvent(r *Replica) *replication.Node {

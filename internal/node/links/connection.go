@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/quiescence"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -44,6 +45,9 @@ type connection struct {
 	// queue holds the channels whose frames wait while sending has the connection.
 	queue   []*channel
 	sending *channel
+	// session is nil until it is needed. heartbeat is the channel of its frames, which belong to no link.
+	session   *quiescence.Session
+	heartbeat *channel
 	sender
 	receiver
 	stripeState
@@ -105,6 +109,7 @@ func (c *connection) finish(now time.Time) {
 	if c.hub.dialed[c.peer] == c {
 		delete(c.hub.dialed, c.peer)
 	}
+	c.getSession().Close(now)
 	for _, ch := range slices.Clone(c.channels) {
 		ch.fail(now, context.Cause(c.lifetime))
 	}
@@ -119,7 +124,9 @@ func (c *connection) addChannel(replica *Replica) *channel {
 	return ch
 }
 
-func (ch *channel) setLink(link *replication.Link) { ch.link, link.Connection = link, ch }
+func (ch *channel) setLink(link *replication.Link) {
+	ch.link, link.Connection, link.Session = link, ch, ch.connection.getSession()
+}
 
 func (ch *channel) setSerial(serial wire.LinkSerial) {
 	c := ch.connection

@@ -8,6 +8,7 @@
 //	connection.go  the links of one connection, and the order of their frames
 //	sender.go      writes a frame, on the committer if that is quick
 //	receiver.go    passes each message to its link's replica
+//	heartbeat.go   carries the one heartbeat of its quiescent links
 //	stripes.go     spreads large frames over further connections
 //
 // The committer, which is the first poller, calls every method and owns all state, unless a comment says otherwise.
@@ -22,6 +23,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/node/frames"
+	"github.com/epochlog/epochlog/internal/node/quiescence"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -62,6 +64,7 @@ type Hub struct {
 	// CreditBytes is the limit of each peer's traffic.Credit.
 	CreditBytes int64
 	Logger      *slog.Logger
+	Monitor     *quiescence.Monitor
 	// FindReplica returns nil if the host has no replica of log.
 	FindReplica func(log ids.LogID) *Replica
 	// Any goroutine calls these. Post runs an event on the committer, and Start on a new goroutine.

@@ -44,6 +44,8 @@ func (c *connection) receiveFrames() {
 		c.unansweredSince = time.Time{}
 		if selected, isSelect := message.(*wire.LinkSelect); isSelect {
 			c.announced, c.receiving = *selected, nil
+		} else if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
+			c.getSession().HandleHeartbeat(clock.Now(), heartbeat)
 		} else if ch := c.findReceiver(); ch == nil {
 			continue // The link is closed at this end.
 		} else if message == wire.Signal(wire.TypeLinkClose) {
@@ -117,6 +119,8 @@ func (a *arrivalReporter) readMessage(frames *wire.Reader, decoder *wire.LinkDec
 		return wire.Signal(frameType), nil
 	case wire.TypeLinkSelect:
 		return wire.ParseLinkSelect(body)
+	case wire.TypeHeartbeat:
+		return wire.ParseHeartbeat(body)
 	default:
 		return decoder.Parse(frameType, body)
 	}

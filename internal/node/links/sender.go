@@ -34,6 +34,10 @@ type sender struct {
 }
 
 func (c *connection) startFrame(ch *channel) {
+	if ch == c.heartbeat {
+		c.trySend(ch, c.encodeHeartbeat())
+		return
+	}
 	if !ch.isNumbered {
 		ch.setSerial(c.nextSerial)
 	}
@@ -46,7 +50,12 @@ func (c *connection) startFrame(ch *channel) {
 		c.hub.Post(func(now time.Time) { ch.fail(now, err) })
 		return
 	}
-	switch isSent, err := c.conn.TrySend(slices.Insert(encoded.Bytes, 0, c.selectLink(ch)...)); {
+	c.trySend(ch, slices.Insert(encoded.Bytes, 0, c.selectLink(ch)...))
+}
+
+// trySend leaves what the socket does not take to the connection's goroutine.
+func (c *connection) trySend(ch *channel, data []byte) {
+	switch isSent, err := c.conn.TrySend(data); {
 	case err != nil:
 		c.fail(err)
 	case isSent:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/history"
+	"github.com/epochlog/epochlog/internal/node/quiescence"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -34,6 +35,20 @@ type View struct {
 	HasLog bool
 	// Refusal is why the node serves no ordinary read, or nil.
 	Refusal *wire.Error
+	// period is set on a quiescent replica, which publishes no view for a heartbeat.
+	period *quiescence.Period
+}
+
+// SetQuiescence makes the staleness follow the heartbeats of period, which may be nil.
+func (v *View) SetQuiescence(period *quiescence.Period) {
+	v.period = period
+	if period != nil {
+		v.applyHeartbeats()
+	}
+}
+
+func (v *View) applyHeartbeats() {
+	v.Lag.Staleness = min(v.Lag.Staleness, MeasureStaleness(v.period.GetFreshTime(v.TakenAt), v.TakenAt))
 }
 
 // ConcernsReaders reports whether a reader that waits at previous has reason to wake.
@@ -46,6 +61,9 @@ func (v *View) AgeTo(now time.Time) View {
 	aged := *v
 	if v.Lag.Staleness != wire.UnknownStaleness && now.After(v.TakenAt) {
 		aged.Lag.Staleness, aged.TakenAt = v.Lag.Staleness+now.Sub(v.TakenAt), now
+	}
+	if v.period != nil {
+		aged.applyHeartbeats()
 	}
 	return aged
 }

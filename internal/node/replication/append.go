@@ -56,6 +56,9 @@ func (n *Node) refuseAppend(request *Request, refusal *wire.Error) {
 
 // Submit starts an append, which gets exactly one Result. Unless isPayloadKept, the caller may reuse the payload.
 func (n *Node) Submit(now time.Time, request *Request) (isPayloadKept bool) {
+	if n.primary != nil {
+		n.Wake(now)
+	}
 	switch p := n.primary; {
 	case p == nil:
 		n.refuseAppend(request, n.newNotPrimaryError())

@@ -57,6 +57,12 @@ func (n *Node) HasVolatileArchiveSuspects() bool {
 	return n.archive.HasVolatileSuspects(n.disk.storedIdentity.ArchiveSuspects)
 }
 
+// HandleArchiveRead takes the result of a reader's use of the archive.
+func (n *Node) HandleArchiveRead(now time.Time, err error) {
+	n.startEvent(now)
+	n.archive.HandleRead(now, err)
+}
+
 // GetArchiver returns the worker, which is valid until the next event.
 func (n *Node) GetArchiver() *archiver.Worker { return n.archive }
 
@@ -121,9 +127,11 @@ func (p *primary) sendArchiveOrders(now time.Time) {
 // finishIdleSegment ends a segment whose oldest record would otherwise wait for longer than archive_interval.
 func (p *primary) finishIdleSegment(now time.Time) {
 	node, checkpoint := p.node, p.node.log.GetState().LastCheckpoint
-	if !p.archive.ObserveLastSegment(now, &node.getPolicy().Archive, checkpoint, p.sequencer.end.Offset, maintenanceInterval) || p.refusal != nil || p.sequencer.producers == nil {
+	if !p.archive.ObserveLastSegment(now, &node.getPolicy().Archive, checkpoint, p.sequencer.end.Offset, node.getArchiveTickInterval()) ||
+		p.refusal != nil || p.sequencer.producers == nil {
 		return
 	}
+	node.Wake(now)
 	if p.sealBatch(now); node.halted || node.log.GetState().LastCheckpoint != checkpoint {
 		return
 	}

@@ -17,6 +17,7 @@ func (n *Node) ConfirmBounds(now time.Time, caller Caller) {
 	if n.primary == nil {
 		answer(n.newNotPrimaryError())
 	} else {
+		n.Wake(now)
 		n.primary.addBarrier(now, 0, answer)
 	}
 }

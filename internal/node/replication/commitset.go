@@ -51,6 +51,9 @@ func (p *primary) isSwapAwaiting(now time.Time, s *standby) bool {
 
 // setWaitSet makes writes wait for the commit set and for selected.
 func (p *primary) setWaitSet(selected []topology.Process) {
+	if p.node.period != nil && !p.isCommitSet(selected) {
+		p.node.endQuiescence()
+	}
 	p.waitSet = p.waitSet[:0]
 	for _, process := range slices.Concat(p.node.GetConfiguration().CommitSet[1:], selected) {
 		if entry := (waitEntry{process, p.findStandby(process.Member)}); !slices.Contains(p.waitSet, entry) {
@@ -59,11 +62,17 @@ func (p *primary) setWaitSet(selected []topology.Process) {
 	}
 }
 
+// isCommitSet reports whether selected has the standbys of the commit set, in any order.
+func (p *primary) isCommitSet(selected []topology.Process) bool {
+	current := p.node.GetConfiguration().CommitSet[1:]
+	return len(selected) == len(current) &&
+		!slices.ContainsFunc(selected, func(process topology.Process) bool { return !slices.Contains(current, process) })
+}
+
 // proposeIfReady proposes selected once its candidates hold the saved log and
 // the start marker. The marker covers what earlier terms may have saved.
 func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 	current := p.node.GetConfiguration().CommitSet
-	isChanged := len(selected) != len(current)-1
 	for _, process := range selected {
 		if slices.Contains(current, process) {
 			continue
@@ -71,9 +80,8 @@ func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 		if s := p.findStandby(process.Member); s.ack.Durable.Position < max(p.node.saved.Position, p.markerEnd) {
 			return
 		}
-		isChanged = true
 	}
-	if isChanged && p.canWitnessesCommit(now) {
+	if !p.isCommitSet(selected) && p.canWitnessesCommit(now) {
 		reason := p.reason[:min(len(p.reason), topology.MaxTextBytes)]
 		p.node.logger.Info("proposing a commit set", "reason", reason)
 		p.proposal = p.proposeChange(topology.Change{

@@ -26,6 +26,7 @@ func (n *Node) HandleAnnouncement(now time.Time, announcement Announcement) (isA
 	if offered == nil || n.halted {
 		return false
 	}
+	n.startEvent(now)
 	if announcement.IsHalted && n.peers.RecordHalt(offered) {
 		n.assumeRole(now)
 	}

@@ -110,6 +110,7 @@ func (n *Node) HandleDiskCompletion(now time.Time, request *DiskRequest) {
 	if n.disk.requestCount--; n.halted {
 		return
 	}
+	n.startEvent(now)
 	if request.Kind == DiskJournal {
 		n.disk.journal.Journal = nil
 		n.finishFlush(now, now.Sub(n.disk.flushStartedAt), request.Err)

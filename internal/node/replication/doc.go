@@ -48,6 +48,7 @@
 //	primary.go, standby.go     a term, and its view of each standby
 //	refusal.go                 when and why appends are not sequenced
 //	commitset.go               run package commitset, and replace a synchronous standby
+//	quiescence.go              stop the heartbeats and the ticks of an idle log
 //	succession.go              prepare the node that would lead next
 //	barrier.go                 confirm the term for a linearizable answer
 //	replay.go, logkind.go      run packages dedup and logkind

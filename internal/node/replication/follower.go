@@ -202,7 +202,7 @@ func (f *follower) tick(now time.Time) {
 	f.prepareSuccession(now)
 	f.updateIntactEnd(now)
 	f.scanReattachable(now)
-	if f.keepalive.fire(now, keepaliveInterval) {
+	if f.node.period == nil && f.keepalive.fire(now, keepaliveInterval) {
 		f.acknowledge()
 	}
 	if f.lazyFlush.fire(now, lazyFlushInterval) && f.node.getUnflushedBytes() > 0 {

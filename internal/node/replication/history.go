@@ -113,6 +113,9 @@ func (p *primary) updatePlan(now time.Time) {
 				s.link.send(order.Directory)
 			}
 			s.order = order
+			if node.period != nil && s.hasUnsentOrders() {
+				s.link.markDue()
+			}
 			s.sendLedger()
 		}
 	}

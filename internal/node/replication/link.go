@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/quiescence"
 	"github.com/epochlog/epochlog/internal/node/routing"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -19,6 +20,8 @@ type Link struct {
 
 	// Connection is the host's handle for the link.
 	Connection any
+	// Session is set by the host, to that of the connection, before the link is attached.
+	Session *quiescence.Session
 
 	node *Node
 	// standby is set at the primary's end, and target at a relay's.
@@ -47,6 +50,9 @@ type Link struct {
 }
 
 func (l *Link) send(message wire.Message) {
+	if l.isQuiescent() {
+		l.node.endQuiescence()
+	}
 	l.queue = append(l.queue, message)
 	l.wake()
 }
@@ -68,6 +74,9 @@ func (l *Link) wake() {
 func (l *Link) IsClosed() bool { return l.isClosed }
 
 func (l *Link) close() {
+	if l.isQuiescent() {
+		l.node.endQuiescence()
+	}
 	if !l.isClosed {
 		l.isClosed = true
 		l.Window.SetUsed(0)
@@ -99,6 +108,8 @@ func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
 		link.close()
 		return
 	}
+	n.startEvent(now)
+	n.observeMessage(now, link, message)
 	attached := link == n.follower.link || (link.standby != nil && link.standby.attached)
 	// A change of configuration closes the established links of a removed member.
 	if !attached && link != n.follower.source && !n.peers.IsMember(link.Peer.Name) {
@@ -135,6 +146,7 @@ func (n *Node) HandleArrival(link *Link, byteCount int64) {
 
 // HandleClosed reports that the connection of link failed or ended.
 func (n *Node) HandleClosed(now time.Time, link *Link, cause error) {
+	n.startEvent(now)
 	switch {
 	case link.isClosed:
 	case link.standby != nil:

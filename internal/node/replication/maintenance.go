@@ -10,7 +10,9 @@ import (
 func (p *primary) runMaintenance(now time.Time) {
 	p.copyStart = p.findCopyStart()
 	p.reviewLogKind()
-	if change, found := p.findMaintenanceChange(now); found && p.proposal == nil {
+	change, found := p.findMaintenanceChange(now)
+	p.hasMaintenanceChange = found
+	if found && p.proposal == nil {
 		p.proposeChange(change)
 	}
 	p.loadProducers()

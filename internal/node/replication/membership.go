@@ -19,6 +19,7 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.View) bool {
 		return n.adoptConfiguration(now, next)
 	}
 	if !hadConflict && n.peers.GetConflict() != nil {
+		n.Wake(now)
 		n.logger.Warn("a peer follows a separate override; saving nothing until the witnesses confirm this node's",
 			"forced_term", n.GetConfiguration().ForcedTerm, "other_forced_term", next.ForcedTerm)
 		if n.follower.forwardConflict(n.follower.link); n.primary != nil {
@@ -56,6 +57,7 @@ func (n *Node) adoptConfiguration(now time.Time, offered *topology.View) bool {
 	if previous != nil && next.ForcedTerm < previous.ForcedTerm {
 		return false
 	}
+	n.Wake(now)
 	n.adoptRecords(offered)
 	if n.isRoleChange(previous, next) {
 		n.disk.roleEpoch = next.Epoch
@@ -80,6 +82,8 @@ func (n *Node) adoptConfiguration(now time.Time, offered *topology.View) bool {
 
 // assumeRole makes the node's role match its configuration.
 func (n *Node) assumeRole(now time.Time) {
+	n.endQuiescence()
+	n.hasActivity = true
 	n.ready.HasLocationChange = true
 	configuration := n.GetConfiguration()
 	n.adoptMembership()

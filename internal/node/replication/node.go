@@ -10,6 +10,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/authority"
 	"github.com/epochlog/epochlog/internal/node/backfill"
 	"github.com/epochlog/epochlog/internal/node/history"
+	"github.com/epochlog/epochlog/internal/node/quiescence"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -22,7 +23,7 @@ const (
 	// IdleTickInterval is for a node with nothing to ship. It is between
 	// heartbeatInterval and localPauseThreshold.
 	IdleTickInterval = 6 * TickInterval
-	// dormantTickInterval is for a standby whose log does not grow.
+	// dormantTickInterval is for a standby whose log does not grow, and for a quiescent node with pending work.
 	dormantTickInterval = keepaliveInterval
 	// maintenanceInterval is the period of retention, repair and retries.
 	maintenanceInterval = 100 * time.Millisecond
@@ -47,6 +48,8 @@ type Options struct {
 	CountContacts func(now time.Time) int
 	// ArchiveSchedule is shared by the replicas of a host. It may be nil.
 	ArchiveSchedule *archiver.Schedule
+	// Monitor is shared by the replicas of a host, and its stamps count from HostStartedAt. Without one, no link becomes quiescent.
+	Monitor *quiescence.Monitor
 	// HostStartedAt, if set, gives the time slots of all logs the same phase.
 	HostStartedAt time.Time
 	Log           Log
@@ -96,6 +99,7 @@ type Node struct {
 	backfill backfillState
 
 	verification verificationState
+	quiescenceState
 	// ready is the output of the events since TakeReady, which also visits wokenLinks.
 	ready       Ready
 	wokenLinks  []*Link
@@ -148,6 +152,7 @@ func NewNode(options Options, now time.Time) *Node {
 		archiveSchedule:    options.ArchiveSchedule,
 	}
 	node.follower.node, node.archive = node, archiver.NewWorker(options.Logger)
+	node.quiescenceState = quiescenceState{monitor: options.Monitor, activeAt: now}
 	node.backfill = backfillState{stripeBytes: options.StripeBytes}
 	node.backfill.fetcher.ReportFailure = func(source *backfill.Source, err error) {
 		node.logger.Warn("a copy of log failed", "source", source.Name, "error", err)
@@ -175,6 +180,7 @@ func (n *Node) Tick(now time.Time) {
 	if n.halted {
 		return
 	}
+	n.startEvent(now)
 	n.detectLocalPause(now)
 	if n.primary != nil {
 		n.primary.tick(now)
@@ -195,6 +201,7 @@ func (n *Node) Tick(now time.Time) {
 		if n.primary != nil {
 			n.primary.runMaintenance(now)
 		}
+		n.reviewQuiescence(now)
 	}
 }
 
@@ -202,6 +209,8 @@ func (n *Node) Tick(now time.Time) {
 // the result.
 func (n *Node) GetTickInterval() time.Duration {
 	switch f := &n.follower; {
+	case n.period != nil:
+		return n.getQuiescentTickInterval()
 	case n.primary != nil && n.primary.isIdle():
 		return IdleTickInterval
 	case n.primary != nil:
@@ -241,6 +250,7 @@ func (n *Node) getStampTime(stamp wire.Stamp) time.Time { return n.startedAt.Add
 // raiseSaved moves the saved point forward, never back.
 func (n *Node) raiseSaved(point ids.Point) {
 	if point.Position > n.saved.Position {
+		n.endQuiescence()
 		n.saved = point
 	}
 }

@@ -40,6 +40,9 @@ type primary struct {
 	// copyStart is the result of findCopyStart after the last release of log.
 	copyStart ids.Point
 
+	// hasMaintenanceChange is true if the last maintenance found a change to propose.
+	hasMaintenanceChange bool
+
 	// refusedOffsetCount is wire.PrimaryStatus.RefusedOffsetCount.
 	refusedOffsetCount int
 
@@ -133,23 +136,33 @@ func (p *primary) stepDown() {
 }
 
 func (p *primary) tick(now time.Time) {
-	p.writeRate.observe(now, p.sequencer.end.Position)
-	p.averageWriteRate.observe(now, p.sequencer.end.Position)
 	p.discountSharedStall(now)
-	p.reviewRoutes(now)
+	p.measureProgress(now)
 	for _, s := range p.standbys {
 		s.maintainLink(now)
-		s.receiveRate.observe(now, s.ack.Received.Position)
 	}
 	p.scheduleShipping(now)
 	p.reviewCommitSet(now)
 	p.barriers.RefuseExpired(now, p.node.self.Name, p.term)
 }
 
-// isIdle reports whether there is nothing to save, ship, confirm or change.
-func (p *primary) isIdle() bool {
+// measureProgress samples the rates, and the routes that depend on them.
+func (p *primary) measureProgress(now time.Time) {
+	p.writeRate.observe(now, p.sequencer.end.Position)
+	p.averageWriteRate.observe(now, p.sequencer.end.Position)
+	p.reviewRoutes(now)
+	for _, s := range p.standbys {
+		s.receiveRate.observe(now, s.ack.Received.Position)
+	}
+}
+
+// isIdle reports whether the primary has no work, and has lately had no write.
+func (p *primary) isIdle() bool { return p.writeRate.bytesPerSecond == 0 && p.hasNoWork() }
+
+// hasNoWork reports whether there is nothing to save, ship, confirm or change.
+func (p *primary) hasNoWork() bool {
 	saved := p.node.saved
-	return saved == p.sequencer.end && p.writeRate.bytesPerSecond == 0 && p.sequencer.isBatchEmpty() &&
+	return saved == p.sequencer.end && p.sequencer.isBatchEmpty() &&
 		p.refusal == nil && p.proposal == nil && p.barriers.IsEmpty() && !p.switchover.IsPending() &&
 		!slices.ContainsFunc(p.standbys, func(s *standby) bool {
 			return s.attached && s.isShippable() && (s.ack.Received.Position < saved.Position || s.announcedSaved < saved.Position)

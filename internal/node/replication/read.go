@@ -27,6 +27,7 @@ func (n *Node) GetReadView(now time.Time) readview.View {
 	} else {
 		view.Lag = readview.MeasureLag(n.saved, n.follower.primarySaved, n.follower.freshness.GetStaleness(now))
 	}
+	view.SetQuiescence(n.period)
 	switch {
 	case n.halted:
 		view.Refusal = n.stopRefusal

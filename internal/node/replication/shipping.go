@@ -25,7 +25,11 @@ type shippingState struct {
 	// announcedSaved is the saved position in the last Ship, sent at shippedAt.
 	announcedSaved ids.Position
 	shippedAt      time.Time
-	priority       traffic.Priority
+	// sentLimits and sentFirst are those of the last Ship. informedAt stamps the first that had them and announcedSaved.
+	sentLimits wire.Limits
+	sentFirst  ids.Position
+	informedAt wire.Stamp
+	priority   traffic.Priority
 }
 
 // updatePriority also reaches the frame that the host is sending, and the link's queued request.
@@ -63,6 +67,9 @@ func (p *primary) useSlot(now time.Time, s *standby) (isUsed bool) {
 	}
 	s.limit = saved
 	silence, hasLog := now.Sub(s.shippedAt), s.isFedInSlots() && s.shipped < saved
+	if p.node.period != nil && !s.hasUnsentOrders() {
+		return false
+	}
 	// A frame with log announces the saved position too.
 	if silence >= heartbeatInterval || (!hasLog && s.announcedSaved < saved && silence >= routing.ShipInterval/2) {
 		s.link.markDue()
@@ -70,6 +77,11 @@ func (p *primary) useSlot(now time.Time, s *standby) (isUsed bool) {
 		s.link.wake()
 	}
 	return hasLog || !s.isFedInSlots() || s.rejoin.IsTesting()
+}
+
+// hasUnsentOrders reports whether a Ship would tell the standby more than the time.
+func (s *standby) hasUnsentOrders() bool {
+	return s.announcedSaved != s.node.saved.Position || s.sentLimits != s.order.Limits || s.sentFirst != s.node.primary.copyStart.Position
 }
 
 func (s *standby) isFedInSlots() bool {
@@ -127,6 +139,10 @@ func (p *primary) fillShip(now time.Time, s *standby) bool {
 	}
 	if !link.due && s.shipped >= frame.Limit {
 		return false
+	}
+	p.node.endQuiescence()
+	if s.hasUnsentOrders() {
+		s.sentLimits, s.sentFirst, s.informedAt = s.order.Limits, p.copyStart.Position, p.node.getStamp(now)
 	}
 	link.due = false
 	s.shippedAt, s.announcedSaved = now, p.node.saved.Position

@@ -139,6 +139,7 @@ func (s *standby) disconnect(now time.Time, cause error) {
 }
 
 func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
+	s.node.Wake(now) // A period covers only the standbys that were attached at its start.
 	first := s.node.primary.copyStart.Position
 	s.attached, s.process, s.ack = true, attached.Process, attached.Ack
 	s.ackedAt, s.progressedAt, s.deviceID = now, now, attached.DeviceID
@@ -175,9 +176,7 @@ func (s *standby) restartLogIfDue(now time.Time) {
 func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 	isAnswer := ack.Echo > s.ack.Echo
 	if isAnswer {
-		// Queues only add to a sample, so low ones are trusted more.
-		s.linkDelay = max(0, now.Sub(s.node.getStampTime(ack.Echo))-ack.EchoDelay)
-		s.roundTrip = min(s.linkDelay, s.roundTrip+s.roundTrip/64+time.Microsecond)
+		s.measureLinkDelay(now, ack)
 		s.node.primary.observeLinkDelay(now, s, ack.EchoDelay)
 	}
 	isReceiving := ack.ArrivingBytes > 0 && ack.ArrivingBytes != s.ack.ArrivingBytes && ack.Durable == ack.Received
@@ -192,6 +191,13 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 	if wasFull || s.hasLogGap {
 		s.restartLogIfDue(now)
 	}
+}
+
+// measureLinkDelay takes an answer that arrived at arrivedAt.
+func (s *standby) measureLinkDelay(arrivedAt time.Time, ack *wire.Ack) {
+	// Queues only add to a sample, so low ones are trusted more.
+	s.linkDelay = max(0, arrivedAt.Sub(s.node.getStampTime(ack.Echo))-ack.EchoDelay)
+	s.roundTrip = min(s.linkDelay, s.roundTrip+s.roundTrip/64+time.Microsecond)
 }
 
 func (s *standby) setAwaited(now time.Time, isAwaited bool) {

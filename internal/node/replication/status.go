@@ -12,6 +12,9 @@ import (
 
 // GetStatus describes the node to an operator.
 func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
+	if n.period != nil {
+		n.observeHeartbeats(now)
+	}
 	view := n.GetReadView(now)
 	status := wire.NodeStatus{
 		Name:        n.self.Name,

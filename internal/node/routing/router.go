@@ -76,6 +76,16 @@ func (r *Router) Review(now time.Time, primary Primary, standbys []*Standby) {
 	r.assignClasses()
 }
 
+// HasRelay reports whether any site has one.
+func (r *Router) HasRelay() bool {
+	return slices.ContainsFunc(r.sites, func(site *site) bool { return site.relay != nil })
+}
+
+// HasAutomaticRelay reports whether a site has a relay that time alone will end.
+func (r *Router) HasAutomaticRelay() bool {
+	return slices.ContainsFunc(r.sites, func(site *site) bool { return site.shortage.isRelayed })
+}
+
 func (r *Router) groupBySite() {
 	for _, site := range r.sites {
 		site.standbys = site.standbys[:0]

@@ -76,6 +76,7 @@ const (
 
 	TypeLinkSelect
 	TypeLinkClose // No body. It ends the selected link.
+	TypeHeartbeat
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

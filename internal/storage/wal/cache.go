@@ -147,7 +147,7 @@ func (c *cache) replace(next cacheView, dropped []*chunk) {
 }
 
 // divideCache gives the logs that are not suspended equal capacities. The others keep what those
-// leave unused. It requires the store's mutex.
+// leave unused, unless they are many: each would keep a whole chunk. It requires the store's mutex.
 func (s *Store) divideCache() {
 	var active, suspended []*Log
 	for _, l := range s.logs {
@@ -162,7 +162,19 @@ func (s *Store) divideCache() {
 		unusedBytes -= l.resizeCache(s.cacheBytes / ids.Position(len(active)))
 	}
 	for _, l := range suspended {
+		if len(s.logs) > maxSpareOwnerCount {
+			l.clearCache()
+		}
 		unusedBytes -= l.resizeCache(unusedBytes)
+	}
+}
+
+// clearCache does nothing while the segments lack any log.
+func (l *Log) clearCache() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.cache.chunks) > 0 && l.cache.end <= l.state.Stored.Position {
+		l.cache.reset(l.cache.end)
 	}
 }
 

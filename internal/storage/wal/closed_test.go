@@ -79,7 +79,7 @@ func TestDeletionOfAClosedLogLeavesNoFile(t *testing.T) {
 	require.Equal(t, "whether a file names the log", strings.Contains(strings.Join(names, " "), formatSubdirectory(secondLogID)), false)
 }
 
-func TestFewLogsHaveSpares(t *testing.T) {
+func TestFewLogsHaveSparesAndManyIdleOnesNoCache(t *testing.T) {
 	t.Parallel()
 	first := newJournaledLog(t, 0)
 	var logIDs []ids.LogID
@@ -106,4 +106,5 @@ func TestFewLogsHaveSpares(t *testing.T) {
 		require.NoError(t, l.Suspend())
 	}
 	require.Equal(t, "count of spares of the last busy log", countSpareOwners(logs[len(logs)-1:]), 1)
+	require.Equal(t, "chunks in the cache of an idle log", len(logs[len(logs)-2].cache.chunks), 0)
 }
