@@ -43,6 +43,25 @@ A mark that a crash leaves only makes later deletions stricter.
 A time needs a backup that finished before it by the database's clock. `FinishedAt` is the later of this host's clock and the last commit in the backup's WAL. A name has no order, and PostgreSQL stops at the first restore point after
 the backup, so the command searches the WAL from the newest backup backward, each stretch once.
 
+## Speed
+
+PostgreSQL 15 with checksums, 1,551 MB (pgbench's tables, and rows of text, hashes and random numbers), a directory as the store, and 4 cores of a busy host, on a disk that flushes in 0.1 ms.
+pgBackRest 2.45 had Zstandard at level 1, 4 processes, bundles and `start-fast`. Each restore is timed until the server is writable, with one segment of WAL.
+
+| | epochlog | pgBackRest |
+|---|---|---|
+| Backup | 2.9, 3.1, 3.1 s | 6.1, 5.6, 6.1 s |
+| Its CPU time, without the server's | 7.0 to 7.8 s | 4.8 to 5.2 s |
+| Its stored size | 315 MiB | 337 MiB, with some WAL |
+| Restore, at first | 2.5, 2.4, 3.1, 2.3 s | |
+| Restore | 1.8, 2.1, 2.2, 2.1 s | 2.7, 2.7, 2.7, 3.1 s |
+| Peak memory of a backup and of a restore | 238 and 117 MB | 18 MB for each process |
+
+At first the disk was idle during the fetch, and PostgreSQL then waited for all of it to be flushed. `sync_file_range` after each extent gains about 0.4 s. The aim of half of pgBackRest's time is missed: 1.2 s is the fetch,
+and 0.7 s the server that replays and shuts down.
+
+A wrong guess: that the workers contend for the lock of one file. The slow runs, of 3.5 to 7.4 s, were all the first after a pause, whichever build or number of jobs came first, and spent that time in the kernel. The table omits them.
+
 ## `recovery_window` is not built
 
 Today an operator trims and deletes, and sets `archive_age` with a margin. The design for one setting:

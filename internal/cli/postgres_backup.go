@@ -34,7 +34,7 @@ func newPostgresBackupCommand() *cobra.Command {
 type jobsFlag int
 
 func (f *jobsFlag) addTo(flags *pflag.FlagSet) {
-	const usage = "`number` of parts of a backup in flight, of 16 MiB of memory each (default: two for each core, at most 16)"
+	const usage = "`number` of parts of a backup in flight, of up to 30 MiB of memory each (default: two for each core, at most 16)"
 	flags.Func("jobs", usage, func(text string) error {
 		count, err := strconv.Atoi(text)
 		if *f = jobsFlag(count); err != nil || count < 1 || count > backup.MaxJobCount {

@@ -73,7 +73,7 @@ backup that was killed over a day ago has left.`,
 	flags.BoolVar(&creator.IsCheckpointSpread, "spread-checkpoint", false,
 		"wait for a checkpoint at the usual pace, which disturbs a busy database less")
 	flags.Var((*units.Duration)(&creator.Timeout), "timeout",
-		"fail when the cluster or the archive does not answer, or the log lacks the backup's WAL, for this long")
+		"fail when the cluster, the archive or the database does not answer, or the log lacks the backup's WAL, for this long")
 	addArchiveSettingsFlag(flags, &creator.settingsPath)
 	creator.jobs.addTo(flags)
 	addJSONFlag(command)

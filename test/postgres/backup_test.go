@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,8 +18,10 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/lab/s3test"
+	"github.com/epochlog/epochlog/internal/portset"
 	"github.com/epochlog/epochlog/internal/postgres/backup"
 	"github.com/epochlog/epochlog/internal/postgres/restore"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 )
 
 const walPadding = "SELECT pg_logical_emit_message(false, '', repeat('x', 3 << 20))"
@@ -252,6 +255,18 @@ func TestPostgresDamagedBackupDoesNotCount(t *testing.T) {
 	f.cluster.MustRun("", "postgres", "backup", "delete", first, "--yes")
 	require.Equal(t, "the files of a deleted backup", len(f.listBackupFiles(first, "*")), 0)
 
+	// After an override, a copy of the server may have saved other WAL at the backup's end.
+	descriptorPath := f.listBackupFiles(second, "backup.json")[0]
+	original, err := os.ReadFile(descriptorPath)
+	require.NoError(t, err)
+	var descriptor backup.Descriptor
+	require.NoError(t, envelope.ParseJSON(original, 1, &descriptor))
+	descriptor.WALDigest[0] ^= 1
+	changed, err := envelope.SealJSON(1, descriptor)
+	require.NoError(t, errors.Join(err, os.Chmod(descriptorPath, 0o640), os.WriteFile(descriptorPath, changed, 0)))
+	require.Equal(t, "the state with other WAL", f.listBackups().getStates(second), "lacks_wal")
+	require.NoError(t, os.WriteFile(descriptorPath, original, 0))
+
 	require.NoError(t, os.Remove(part))
 	require.Equal(t, "the state without a part", f.listBackups().getStates(second), "damaged")
 	f.awaitCheck(2, "no backup in the archive can be restored")
@@ -415,4 +430,48 @@ func TestPostgresBackupsOfNamedLogsInS3(t *testing.T) {
 	orders.awaitArchived()
 	f.cluster.Must(f.cluster.Kill("main", "east"))
 	f.restoreFromArchive(id, "offline", "--log", "orders", "--archive", url, "--allow-stale", settingsFlag).expectOnlyCommits("1")
+}
+
+func TestPostgresRestoredClusterUsesTheBackupsOfTheLostOne(t *testing.T) {
+	t.Parallel()
+	f, url := newArchivingFixture(t)
+	primary, _ := f.startPrimary()
+	id := f.createBackup("--dsn", primary.dsn)
+	primary.execute(walPadding, "INSERT INTO commits VALUES (1)")
+	f.awaitArchived()
+	f.cluster.Must(f.cluster.Kill("main", "east"))
+
+	directory, ports := t.TempDir(), portset.New()
+	t.Cleanup(ports.ReleaseAll)
+	description := "policy = { history_until_trim = true, sync_standbys = 0 }\n"
+	for key, name := range map[string]string{"nodes": "node", "witnesses": "witness"} {
+		address, err := ports.ReserveFree()
+		require.NoError(t, err)
+		description += fmt.Sprintf("%s = [{ name = %q, site = \"main\", address = %q }]\n", key, name, address)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "topology.toml"), []byte(description), 0o600))
+	run := func(arguments ...string) clustertest.Result {
+		return clustertest.RunBinary(t, directory, "", arguments...)
+	}
+	if result := run("init", "topology.toml", "--from-archive", url); result.Status != 0 {
+		t.Fatalf("init: %v", result)
+	}
+	for _, role := range []string{"node", "witness"} {
+		configPath := filepath.Join(directory, ".epochlog", role, "config.toml")
+		startProcess(t, clustertest.NewCommand(context.WithoutCancel(t.Context()), t, role, "--config", configPath), syscall.SIGTERM)
+	}
+	clustertest.WaitUntil(t, func() error {
+		result := run("postgres", "backup", "list", "--json")
+		if result.Status != 0 {
+			return fmt.Errorf("list: %v", result)
+		}
+		require.Equal(t, "the state", decodeJSON[backupList](t, result.Stdout).getStates(id), "current")
+		return nil
+	})
+	if result := run("postgres", "backup", "delete", id, "--yes", "--allow-last"); !strings.Contains(result.Stderr, "never deletes") {
+		t.Fatalf("deleting an inherited backup gave %v", result)
+	}
+	require.NoError(t, os.RemoveAll(f.getPath("reader")))
+	f.installRestoreCommand(filepath.Join(directory, ".epochlog", "context.toml"))
+	f.restoreFromArchive(id, "restored").expectOnlyCommits("1")
 }

@@ -24,7 +24,7 @@ type CreateOptions struct {
 	DSNs               []string
 	IsCheckpointSpread bool
 	JobCount           int
-	// Timeout bounds each wait for the cluster, and that for the backup's WAL.
+	// Timeout bounds each wait for the cluster or the server, and that for the backup's WAL.
 	Timeout  time.Duration
 	Progress Progress
 	// OnStage takes the name of each step that has no Progress.
@@ -115,7 +115,7 @@ func (r *Repository) storeParts(ctx context.Context, server *pgserver.Server, b 
 		return err
 	}
 	stop := context.AfterFunc(parts.ctx, func() { _ = socket.Close() })
-	c := copier{response: response{conn: server.Conn}, parts: parts, progress: options.Progress}
+	c := copier{response: response{conn: server.Conn, timeout: options.Timeout}, parts: parts, progress: options.Progress}
 	if err = c.copyBackup(options.IsCheckpointSpread); err != nil {
 		err = cmp.Or(context.Cause(ctx), fmt.Errorf("copy the database from %s: %w", pgserver.FormatHost(server.Host), err))
 	}

@@ -13,8 +13,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -31,7 +33,11 @@ const (
 	tagData     = 'd'
 )
 
-const copyBufferBytes = 32 << 10
+const (
+	copyBufferBytes = 32 << 10
+	// checkpointTimeout covers a checkpoint in progress and a spread one, with a checkpoint_timeout of an hour.
+	checkpointTimeout = 3 * time.Hour
+)
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -39,6 +45,8 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // As an io.Reader it returns the current section.
 type response struct {
 	conn *pgconn.PgConn
+	// timeout bounds the wait for each message after the checkpoint, so that one frozen server stops no schedule.
+	timeout time.Duration
 	// rows holds the start, one row for each tablespace and the data directory, and finally the end.
 	rows [][]string
 	// data is the unread part of the last message, and header the message that starts the next section.
@@ -46,9 +54,19 @@ type response struct {
 	isFinished   bool
 }
 
-// receive handles one message. It ends only when the connection does, since a context would cost a goroutine for each 32 KiB.
+// receive handles one message. To cancel it, close the socket: a context would be watched anew for each 32 KiB.
 func (r *response) receive() error {
+	timeout := r.timeout
+	if len(r.rows) == 0 {
+		timeout = checkpointTimeout
+	}
+	if err := r.conn.Conn().SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
 	received, err := r.conn.ReceiveMessage(context.Background())
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return fmt.Errorf("the server has sent nothing for %s", timeout)
+	}
 	switch message := received.(type) {
 	case *pgproto3.DataRow:
 		if len(message.Values) < 2 {

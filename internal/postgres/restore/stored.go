@@ -21,6 +21,9 @@ import (
 	"github.com/epochlog/epochlog/internal/units"
 )
 
+// minWritebackBytes leaves small files to the kernel, which writes them together.
+const minWritebackBytes = 1 << 20
+
 // ErrNoArchive reports a log that has nowhere to keep backups.
 var ErrNoArchive = errors.New("the log has no archive, and so no backups; run `epochlog policy set archive_url URL`")
 
@@ -168,6 +171,9 @@ func writeExtent(path string, extent backup.Extent) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(extent.Data, extent.Offset)
+	if _, err = file.WriteAt(extent.Data, extent.Offset); err == nil && len(extent.Data) >= minWritebackBytes {
+		// PostgreSQL flushes every file before its recovery, and reports any failure. This only lets the disk start now.
+		_ = unix.SyncFileRange(int(file.Fd()), extent.Offset, int64(len(extent.Data)), unix.SYNC_FILE_RANGE_WRITE)
+	}
 	return errors.Join(err, file.Close())
 }
