@@ -3,6 +3,7 @@ package node
 import (
 	"container/heap"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/poller"
@@ -11,10 +12,21 @@ import (
 
 // startTicker starts the one timer of all replicas.
 func (h *Host) startTicker() {
+	// At most one tick is queued. Otherwise ticks that take longer than their interval make each round longer than the last.
+	var isQueued atomic.Bool
+	runTick := func(now time.Time) {
+		isQueued.Store(false)
+		h.tickReplicas(now)
+	}
 	h.ticker = time.AfterFunc(time.Hour, func() {
-		if h.lifetime.Err() == nil {
-			h.ticker.Reset(poller.MaxBlockedTime) // If the tick does not run, the next replaces a committer that is blocked.
-			h.post(h.tickReplicas)
+		if h.lifetime.Err() != nil {
+			return
+		}
+		h.ticker.Reset(poller.MaxBlockedTime) // If the tick does not run, the next replaces a committer that is blocked.
+		if isQueued.Swap(true) {
+			h.pollers.Wake(committerIndex)
+		} else {
+			h.post(runTick)
 		}
 	})
 	h.ticker.Reset(0)
