@@ -140,6 +140,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An adoption gave a removed witness its vote back](bugs/bug-adoption-restores-removed-witness.md)
 - [An advancing download timed out](bugs/bug-advancing-download-times-out.md)
 - [Ambiguous HTTP appends were saved with other bytes](bugs/bug-ambiguous-http-append.md)
+- [The right `append` could set or lift a PostgreSQL fence](bugs/bug-append-right-writes-a-fence.md)
 - [An appointee with a full disk retried its discard without a delay](bugs/bug-appointee-retries-a-discard-without-delay.md)
 - [A shorter `archive_age` needed no confirmation while no primary answered](bugs/bug-archive-age-without-confirmation.md)
 - [A change of `archive_url` gave up the archive's own window](bugs/bug-archive-change-drops-its-window.md)
@@ -240,6 +241,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence trusted a shutdown checkpoint of a server that was known to run again](bugs/bug-fence-trusts-outdated-shutdown.md)
 - [The fence passed for an asynchronous primary that answered the receiver](bugs/bug-fenced-primary-is-half-checked.md)
 - [The flush limit depended on the marker](bugs/bug-flush-limit-depends-on-the-marker.md)
+- [A log that saved nothing stopped the other logs of its host](bugs/bug-stalled-log-blocks-the-host.md)
 - [A receiver of another log confirmed commits after a fence](bugs/bug-two-logs-share-a-standby-name.md)
 - [The first append to a wholly trimmed log missed an override](bugs/bug-first-append-to-trimmed-log.md)
 - [The first appointment of a restored cluster recorded disks without the inherited log](bugs/bug-first-appointment-records-disk-without-inherited-log.md)

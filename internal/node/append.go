@@ -29,10 +29,8 @@ func (h *Host) deliverResults(results []replication.Result) {
 	if len(results) == 0 {
 		return
 	}
-	var cost int64
 	for index := range results {
 		result := &results[index]
-		cost += getAppendCost(result.PayloadBytes)
 		switch caller := result.Caller.(type) {
 		case *clientLink:
 			caller.session.getLoop().queueResult(result)
@@ -45,38 +43,40 @@ func (h *Host) deliverResults(results []replication.Result) {
 	for _, loop := range h.clientLoops {
 		loop.wakeForResults()
 	}
-	h.unsaved.release(cost)
 }
 
 // appendCall is the replication.Caller of one call of Append.
 type appendCall chan wire.AppendResult
 
 // Append stores an append and waits for its result. If ctx ends first, the outcome is
-// unknown, and the code is wire.CodeDeposed. It keeps the payload only until it returns.
-func (r *Replica) Append(ctx context.Context, message wire.Append) wire.AppendResult {
-	h, startedAt := r.host, time.Now()
+// unknown, and the code is wire.CodeDeposed. It calls releasePayload once, as soon as it no longer
+// needs the payload, so that a stalled log holds none of the caller's memory. That call must not block.
+func (r *Replica) Append(ctx context.Context, message wire.Append, releasePayload func()) wire.AppendResult {
+	h, startedAt, payloadBytes := r.host, time.Now(), len(message.Payload)
 	message.Log = r.linkEnd.Log
-	result := h.awaitAppend(ctx, message)
-	h.metrics.observeAppend(result.Code, len(message.Payload), time.Since(startedAt))
+	result := h.awaitAppend(ctx, message, releasePayload)
+	h.metrics.observeAppend(result.Code, payloadBytes, time.Since(startedAt))
 	return result
 }
 
-func (h *Host) awaitAppend(ctx context.Context, message wire.Append) wire.AppendResult {
+func (h *Host) awaitAppend(ctx context.Context, message wire.Append, releasePayload func()) wire.AppendResult {
 	call := make(appendCall, 1)
 	r, request, refusal := h.validateAppend(message, call)
 	if refusal == nil && !h.acquireUnsaved(ctx, getAppendCost(len(message.Payload))) {
 		refusal = h.newOverloadError()
 	}
 	if refusal != nil {
+		releasePayload()
 		return message.NewResult(refusal.Code, refusal.Message)
 	}
-	h.postEvents(event{target: r, request: request})
+	unknown := message.NewResult(wire.CodeDeposed, "the request ended before the append was saved")
+	h.postEvents(event{target: r, request: request, releasePayload: releasePayload})
 	select {
 	case result := <-call:
 		return result
 	case <-ctx.Done():
 		r.GetStatus() // Events run in order, so the payload has been copied once this returns.
-		return message.NewResult(wire.CodeDeposed, "the request ended before the append was saved")
+		return unknown
 	}
 }
 

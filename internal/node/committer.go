@@ -37,7 +37,9 @@ type event struct {
 	request replication.Request
 	// body holds the request's payload, or is nil. It is recycled after the event, unless the state machine keeps it.
 	body *[]byte
-	run  func(now time.Time)
+	// releasePayload, if not nil, is called after the event instead.
+	releasePayload func()
+	run            func(now time.Time)
 }
 
 // committer is the state of the first poller. Other goroutines use only queue.
@@ -54,6 +56,8 @@ type committer struct {
 	ready     replication.Ready
 	// awaitedCount is the number of replicas that commits wait for.
 	awaitedCount int
+	// stalledCount is the number of replicas whose backlog is stalled.
+	stalledCount int64
 	ticker       *time.Timer
 	nextTickAt   time.Time
 
@@ -167,8 +171,10 @@ func (h *Host) runEvents(now time.Time) time.Time {
 				e.target.startEvent()
 			}
 			e.run(now)
-		} else if isPayloadKept := e.target.activate().Submit(now, &e.request); !isPayloadKept && e.body != nil {
+		} else if isPayloadKept := e.target.submitAppend(now, &e.request); !isPayloadKept && e.body != nil {
 			buffers.Put(e.body)
+		} else if e.releasePayload != nil {
+			e.releasePayload()
 		}
 	}
 	clear(events)
@@ -190,6 +196,7 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 		r.publish(now, ready.HasLocationChange)
 	}
 	h.deliverResults(ready.Results)
+	r.updateBacklog(now, ready.Results)
 	for _, frame := range ready.Frames {
 		h.hub.Send(now, frame)
 	}

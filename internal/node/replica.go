@@ -37,8 +37,9 @@ type Replica struct {
 	nextScrubAt time.Time
 
 	// Only the committer uses these fields.
-	opened *hostcore.Replica
-	core   *replication.Node
+	opened  *hostcore.Replica
+	core    *replication.Node
+	backlog backlog
 	// name is its key in replicaTable.byName.
 	name string
 	// isActive is true while the replica is in committer.active.

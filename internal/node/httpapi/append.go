@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -39,6 +40,7 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
+	release = sync.OnceFunc(release)
 	defer release()
 	if err := verifyDigest(writer, request, body.data); err != nil {
 		return err
@@ -58,7 +60,7 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
-	result := a.node.Append(ctx, message)
+	result := a.node.Append(ctx, message, release)
 	switch {
 	case result.Code == wire.CodeOK:
 		cursor := wire.Cursor{Offset: result.Offset + ids.Offset(recordCount) - 1, Term: result.Term, Cluster: a.process.Cluster}

@@ -55,7 +55,8 @@ func (n *fakeNode) ListReplicas() []*fakeNode {
 func (n *fakeNode) ListFailedReplicas() []wire.ReplicaFailure { return nil }
 func (n *fakeNode) GetLogID() ids.LogID                       { return ids.DefaultLog }
 
-func (n *fakeNode) Append(ctx context.Context, message wire.Append) wire.AppendResult {
+func (n *fakeNode) Append(ctx context.Context, message wire.Append, releasePayload func()) wire.AppendResult {
+	defer releasePayload()
 	if n.onAppend != nil {
 		return n.onAppend(ctx)
 	}

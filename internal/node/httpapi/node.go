@@ -23,7 +23,7 @@ import (
 // Node is the part of node.Replica that the HTTP interface uses.
 type Node interface {
 	GetLogID() ids.LogID
-	Append(context.Context, wire.Append) wire.AppendResult
+	Append(ctx context.Context, message wire.Append, releasePayload func()) wire.AppendResult
 	Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error
 	RunRead(ctx context.Context, peer *pki.Identity, read func(context.Context) error) error
 	GetBounds(context.Context) (wire.Bounds, error)

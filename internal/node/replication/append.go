@@ -78,6 +78,14 @@ func (n *Node) Submit(now time.Time, request *Request) (isPayloadKept bool) {
 	return isPayloadKept
 }
 
+// RefuseExcess answers an append for which the host has no room: with the reason why the log is blocked, or else with refusal.
+func (n *Node) RefuseExcess(request *Request, refusal *wire.Error) {
+	if n.primary != nil && n.primary.refusal != nil {
+		refusal = n.primary.refusal
+	}
+	n.refuseAppend(request, refusal)
+}
+
 func (n *Node) refuseOversizedAppend(request *Request) {
 	n.refuseAppend(request, wire.NewError(wire.CodeTooLarge, "record of %d bytes exceeds max_record_bytes, which is %d",
 		request.largestRecordBytes, n.getPolicy().MaxRecordBytes))
