@@ -214,3 +214,15 @@ func TestRevokedGrantStaysRevokedWhenTheWitnessesLoseItsEpoch(t *testing.T) {
 	lab.expectFailure("trim 1 --log lab-a", "on log lab-a")
 	require.Equal(t, "records", cluster.MustRun("", "read", "--log", "lab-a"), "lab-a\n")
 }
+
+func TestTeamMonitorsItsLogsWithoutWitnesses(t *testing.T) {
+	cluster := startCluster(t)
+	operator, lab := openAdmin(t, cluster), newUser(t, cluster, pki.RoleMonitor, "lab")
+	operator.expectSuccess("access grant lab --log lab-a --rights read")
+	cluster.Must(cluster.Kill("witness-1", "witness-2", "witness-3"))
+	lab.expectSuccess("status --log lab-a", "accepted by")
+	outputs := lab.expectSuccess("log list", "lab-a") + lab.expectFailure("check", "EPOCHLOG CRITICAL", "witness")
+	require.Equal(t, "whether another team's log is shown", strings.Contains(outputs, "pharmacy"), false)
+	lab.expectFailure("status --log pharmacy", "on log pharmacy")
+	lab.expectFailure("status --log default", "on log default")
+}

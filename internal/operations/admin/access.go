@@ -7,8 +7,10 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/network/access"
+	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -183,6 +185,20 @@ func (s *ProcessStatus) getEpoch() ids.Epoch {
 
 // IsForbidden reports whether err is a server's refusal of the client's certificate.
 func IsForbidden(err error) bool { return hasErrorCode(err, wire.CodeForbidden) }
+
+// reportedView is the response of PathConfiguration, with the certificate of its server.
+type reportedView struct {
+	topology.View
+	server *pki.Identity
+}
+
+// learnMembership asks a node that has refused the status of `default` for the cluster's processes, since no witness may be running.
+func (c *Client) learnMembership(ctx context.Context, timeout time.Duration, endpoint wire.Endpoint) {
+	var reported reportedView
+	if c.callProcess(ctx, timeout, endpoint, PathConfiguration, nil, &reported) == nil {
+		c.learnConfigurationFrom(&reported.View, reported.server)
+	}
+}
 
 // findRefusal returns a member's refusal of the client's certificate, unless some member has answered.
 func (s *Status) findRefusal() (refusal error) {

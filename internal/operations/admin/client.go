@@ -224,6 +224,9 @@ func (c *Client) callProcess(ctx context.Context, timeout time.Duration, endpoin
 		if err = c.checkServer(ctx, response, endpoint); err == nil {
 			err = decodeResponse(response, result)
 		}
+		if reported, isView := result.(*reportedView); isView {
+			reported.server = identifyResponder(response)
+		}
 		if process, isProcess := result.(*ProcessStatus); isProcess {
 			process.server = identifyResponder(response)
 			if connection != nil && c.checkSource(process.server) != nil {

@@ -153,8 +153,9 @@ func (r *statusRound) finish(configuration *topology.View) (*Status, error) {
 }
 
 func (c *Client) fetchProcessStatus(ctx context.Context, timeout time.Duration, endpoint wire.Endpoint) (*ProcessStatus, error) {
-	path := PathProcess
-	if known := c.LearnConfiguration(nil); known != nil && !c.isAbandoned(known) && !c.hasRevokedSource() {
+	path, known := PathProcess, c.LearnConfiguration(nil)
+	isKnown := known != nil && !c.isAbandoned(known) && !c.hasRevokedSource()
+	if isKnown {
 		path = fmt.Sprintf("%s?known_epoch=%d", path, known.Epoch)
 		if !c.isDefaultLog() {
 			path += fmt.Sprintf("&known_cluster_epoch=%d", known.ClusterEpoch)
@@ -162,6 +163,9 @@ func (c *Client) fetchProcessStatus(ctx context.Context, timeout time.Duration, 
 	}
 	process, path := &ProcessStatus{}, c.getLogPath(path)
 	if err := c.callEndpoint(context.WithValue(ctx, statusRequestKey{}, true), timeout, endpoint.Address, path, nil, process); err != nil {
+		if !isKnown && c.isDefaultLog() && IsForbidden(err) {
+			c.learnMembership(ctx, timeout, endpoint)
+		}
 		return nil, err
 	}
 	if process.Node != nil && c.checkSource(process.server) == nil {
