@@ -51,7 +51,7 @@ func (r *Replica) updateBacklog(now time.Time, results []replication.Result) {
 		}
 	}
 	// A host's only log delays no other, so its writers may wait for the budget.
-	isStalled := b.totalBytes > 0 && now.Sub(b.progressAt) >= logStallTimeout && len(h.running) > 1
+	isStalled := b.totalBytes > 0 && now.Sub(b.progressAt) >= logStallTimeout && len(h.ListReplicas()) > 1
 	if isStalled && !b.isStalled {
 		h.stalledCount++
 	} else if !isStalled && b.isStalled {
