@@ -53,5 +53,16 @@ These failures were the simulator's own:
 - A destroyed node counted as an intact disk of a log that was created later.
 - A creation may take the policy of any epoch of `default` during its request.
 - A creation can name disks that are lost before it commits. If that is all of them, the empty log needs `--allow-data-loss`, since the witnesses cannot tell that from a loss.
-- The loss of the store's documents spares a log without segments, as it did with one log. Such a log cannot tell its store from a wrong one, and waits. Trusting another log's objects would hide two swapped mounts.
 - An override of the witnesses forces a new term in each log, which resets the holds as any override does.
+
+## Review by an independent model tester
+
+| Change | Verdict |
+|---|---|
+| The loss of documents spared each log without segments | A narrower fault. It is restored, and [the product is fixed](bugs/bug-empty-log-refuses-its-store.md). |
+| Holds could reset at any forced term | Weaker, also for `default`. That now needs an override of the witnesses, and a log other than `default`. |
+| A destroyed node is no intact disk | Right. Such a disk passed only for a log without records, whose other copies could then all be destroyed. |
+| The operator overrides a log whose first disks were lost, or abandons epochs | Each only when the witnesses' status names that command, and after that fault. |
+| The operator hands over a retiring replica's window | On the planner's own condition, for which it prints that command. |
+
+The random runs had no flipped bit in a shared file, and now have two faults for that. One in the journal counts against the log of that page alone, and one in the metadata against none.

@@ -122,17 +122,12 @@ func (s *logSimulation) releaseInOutage() {
 	})
 }
 
-// deleteMetadata spares the gaps, and each log for which the store would then be empty like an unmounted one.
+// deleteMetadata spares the gaps, and a store that would then be empty like an unmounted one.
 func (s *logSimulation) deleteMetadata() {
 	entries, _ := s.store.List(context.Background(), "", "", 1<<30) // It fails only for a host.
+	hasSegment := slices.ContainsFunc(s.listLiveLogs(), func(log *logSimulation) bool { return len(log.objects.segments) > 0 })
 	for _, entry := range entries {
-		owner := s.defaultLog
-		for _, log := range s.logs[1:] {
-			if strings.Contains(entry.Key, fmt.Sprint("log-", log.id)) {
-				owner = log
-			}
-		}
-		if len(owner.objects.segments) > 0 && strings.HasSuffix(entry.Key, ".json") && !strings.Contains(entry.Key, "/gaps/") {
+		if hasSegment && strings.HasSuffix(entry.Key, ".json") && !strings.Contains(entry.Key, "/gaps/") {
 			_ = s.store.Delete(context.Background(), entry.Key)
 		}
 	}

@@ -143,6 +143,16 @@ func (d *disk) readByte(path string, offset int64) (value int) {
 }
 
 func (h *host) flipBit(path string, bitIndex int64) {
+	replicas := h.listReplicas()
+	owners := selectElements(replicas, func(r *replica) bool { return r.getDisk().ownsFile(path) })
+	if len(owners) == 0 {
+		owners = replicas
+	}
+	h.flipBitOfReplicas(path, bitIndex, owners)
+}
+
+// flipBitOfReplicas lets only owners lose data by it.
+func (h *host) flipBitOfReplicas(path string, bitIndex int64, owners []*replica) {
 	d := h.disk
 	if d.memory.FlipBit(path, bitIndex) != nil {
 		return
@@ -151,11 +161,6 @@ func (h *host) flipBit(path string, bitIndex int64) {
 	d.hasWitnessRegressed = h.kind == kindWitness
 	flip := bitFlip{path: path, offset: bitIndex / 8, value: byte(d.readByte(path, bitIndex/8))}
 	flip.original = flip.value ^ 1<<(bitIndex%8)
-	replicas := h.listReplicas()
-	owners := selectElements(replicas, func(r *replica) bool { return r.getDisk().ownsFile(path) })
-	if len(owners) == 0 {
-		owners = replicas
-	}
 	for _, r := range owners {
 		r.recordFlip(flip)
 	}

@@ -25,13 +25,15 @@ var logActions = []action{
 	{"remove node", func(s *logSimulation) { s.defaultLog.changeMember(topology.KindRemoveStandby, s.drawNode()) }},
 }
 
-// logFaultActions strike one log's files alone.
+// logFaultActions concern the isolation of the logs on a disk.
 var logFaultActions = []action{
 	{"I/O error in one log", func(s *logSimulation) {
 		if p := s.drawNode().process; p != nil {
 			p.failingOperation, p.failingLog = drawElement(s.random, vfs.OperationSync, vfs.OperationWrite, vfs.OperationRename), s
 		}
 	}},
+	{"bit flip in the journal", (*logSimulation).flipJournalBit},
+	{"bit flip in the metadata", (*logSimulation).flipMetadataBit},
 }
 
 // drawLogs adds further logs to the parameters of a seed.

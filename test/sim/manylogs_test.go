@@ -17,6 +17,7 @@ var requiredLogStates = []string{
 	"witnesses moved a log: add_standby", "witnesses moved a log: remove_standby",
 	"two logs shared a journal write", "replica halted", "crash during a creation or deletion", "client reached a node without a replica",
 	"moved replica forged a configuration", "segment was archived", "witness with a lost or old disk was admitted",
+	"bit of the journal was flipped", "bit of the metadata was flipped",
 }
 
 func TestRandomFaultsWithManyLogs(t *testing.T) {

@@ -187,12 +187,15 @@ func formatWindow(window topology.HistoryWindow) string {
 	}
 }
 
+func (s *simulation) wereWitnessesOverridden() bool {
+	return s.hasLostVoterMajority || slices.ContainsFunc(s.defaultLog.epochs, func(e *epoch) bool { return e.change.Kind.IsRecovery() })
+}
+
 // abandonEpochs is for a destroyed node that has not reported since an operator overrode the witnesses.
 // No epoch was in fact lost, so no record may be.
 func (s *logSimulation) abandonEpochs(target *host) {
 	isAnyDestroyed := slices.ContainsFunc(s.listMemberHosts(s.getCluster()), func(h *host) bool { return h.isDestroyed })
-	wasOverridden := s.hasLostVoterMajority || slices.ContainsFunc(s.defaultLog.epochs, func(e *epoch) bool { return e.change.Kind.IsRecovery() })
-	if !isAnyDestroyed || !wasOverridden {
+	if !isAnyDestroyed || !s.wereWitnessesOverridden() {
 		return
 	}
 	if status := s.getWitnessStatus(target); status.Halted && strings.HasSuffix(status.Command, "--allow-data-loss") {

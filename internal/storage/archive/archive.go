@@ -10,7 +10,8 @@
 //   - The history of a term is stored before any segment that ends in it.
 //   - No segment needs another object to be read, and the uploader writes every other object
 //     again if it is lost. A key that is not ours is ignored.
-//   - Every key names its cluster and its log, so two logs write and delete no object in common.
+//   - Every key names its cluster and its log, so two logs write and delete no object in common,
+//     except that each may write the proposal of ids.DefaultLog.
 package archive
 
 import (

@@ -15,6 +15,9 @@ import (
 
 // An ID is first stored as a proposal, which binds nobody. It becomes the store's identity only after the
 // configuration has it, so a node that has missed that epoch cannot give the store another one.
+//
+// The logs of a cluster propose one ID in one store, that of ids.DefaultLog's documents. So any log that knows
+// the store can restore the proof for one that has no object there yet.
 
 // These hold the documents of ids.DefaultLog. Those of any other log are in its catalog directory.
 const identityDirectory, proposalDirectory = "clusters", "proposals"
@@ -78,6 +81,10 @@ func propose(ctx context.Context, store Store, identity Identity) (*Archive, err
 		a.ID = existing.ID
 	} else if !errors.Is(err, ErrNotFound) {
 		return nil, err
+	} else if identity.Log != ids.DefaultLog {
+		if a.ID, err = a.proposeSharedID(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := ignoreExisting(a.writeProposal(ctx)); err != nil {
 		return nil, err
@@ -94,6 +101,29 @@ func propose(ctx context.Context, store Store, identity Identity) (*Archive, err
 	}
 	a.fingerprint = a.readFingerprint()
 	return a, nil
+}
+
+// getDefaultArchive returns a as the archive of ids.DefaultLog, which may have none in this store.
+func (a *Archive) getDefaultArchive() *Archive {
+	return &Archive{Identity: Identity{ID: a.ID, Cluster: a.Cluster}, store: a.store}
+}
+
+// proposeSharedID returns the ID of ids.DefaultLog's identity or proposal. That is a.ID if it had neither, or if the proposal is damaged.
+func (a *Archive) proposeSharedID(ctx context.Context) (topology.ArchiveID, error) {
+	if existing, err := Open(ctx, a.store, a.Cluster, ids.DefaultLog); err == nil {
+		return existing.ID, nil
+	} else if !isUnreadable(err) {
+		return "", err
+	}
+	shared := a.getDefaultArchive()
+	if err := ignoreExisting(shared.writeProposal(ctx)); err != nil {
+		return "", err
+	}
+	id, err := shared.readProposal(ctx)
+	if isUnreadable(err) {
+		return a.ID, nil
+	}
+	return id, err
 }
 
 func (a *Archive) writeProposal(ctx context.Context) error {
@@ -154,7 +184,7 @@ func (a *Archive) CheckWritePermission(ctx context.Context, timeout time.Duratio
 }
 
 // CheckIdentity fails unless the store holds this archive, whose ID the configuration must have. It writes a missing
-// identity if the store is the one that had it, or has its proposal or other objects of the log.
+// identity if the store is the one that had it, or has other objects of the log, or a document with that ID.
 func (a *Archive) CheckIdentity(ctx context.Context) error {
 	isKnownStore := a.fingerprint != "" && a.fingerprint == a.readFingerprint()
 	current, cause := Open(ctx, a.store, a.Cluster, a.Log)
@@ -178,6 +208,11 @@ func (a *Archive) CheckIdentity(ctx context.Context) error {
 	if !errors.Is(cause, ErrNotFound) {
 		return nil // An object is never overwritten, and readers manage without this one.
 	}
+	if a.Log != ids.DefaultLog {
+		if err := ignoreExisting(a.getDefaultArchive().writeProposal(ctx)); err != nil {
+			return err
+		}
+	}
 	return ignoreExisting(a.writeIdentity(ctx))
 }
 
@@ -185,9 +220,17 @@ func (a *Archive) hasOwnObjects(ctx context.Context) (bool, error) {
 	if isFound, err := hasObjects(ctx, a.store, getLogDirectory(a.Cluster, a.Log)); err != nil || isFound {
 		return isFound, err
 	}
-	id, err := a.readProposal(ctx)
-	if isUnreadable(err) {
-		return false, nil
+	keys := []string{getProposalKey(a.Cluster, a.Log)}
+	if a.Log != ids.DefaultLog {
+		keys = append(keys, getIdentityKey(a.Cluster, ids.DefaultLog), getProposalKey(a.Cluster, ids.DefaultLog))
 	}
-	return id == a.ID, err
+	for _, key := range keys {
+		var stored proposal // An identity has the same field.
+		if err := readDocument(ctx, a.store, key, &stored); err != nil && !isUnreadable(err) {
+			return false, err
+		} else if err == nil && stored.ID == a.ID {
+			return true, nil
+		}
+	}
+	return false, nil
 }

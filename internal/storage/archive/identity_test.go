@@ -87,3 +87,26 @@ func TestLogsOfOneClusterHaveTheirOwnIdentities(t *testing.T) {
 	require.ErrorIs(t, err, ErrWrongStore) // The objects of another log may be in another machine's directory.
 	require.NoError(t, errors.Join(first.CheckIdentity(t.Context()), second.CheckIdentity(t.Context())))
 }
+
+// A log without a segment has only documents in the store, and its nodes may have no fingerprint yet.
+func TestLogWithoutObjectsRecognizesItsStoreByAnotherLog(t *testing.T) {
+	t.Parallel()
+	for name, logs := range map[string][2]ids.LogID{"by default": {0, 7}, "by a named log": {8, 7}, "default by a named log": {8, 0}} {
+		t.Run(name, func(t *testing.T) {
+			store, otherStore := new(MemoryStore), new(MemoryStore)
+			known, err := Create(t.Context(), store, Identity{ID: "known", Cluster: "cluster", Log: logs[0]})
+			require.NoError(t, err)
+			empty, err := propose(t.Context(), store, Identity{ID: "empty", Cluster: "cluster", Log: logs[1]})
+			require.NoError(t, err)
+			_, err = Create(t.Context(), otherStore, Identity{ID: "other", Cluster: "cluster", Log: logs[0]})
+			require.NoError(t, err)
+			clear(store.objects)
+			require.NoError(t, known.CheckIdentity(t.Context()))
+
+			_, err = Reopen(t.Context(), otherStore, empty.Identity, "")
+			require.ErrorIs(t, err, ErrWrongStore)
+			_, err = Reopen(t.Context(), store, empty.Identity, "")
+			require.NoError(t, err)
+		})
+	}
+}
