@@ -112,4 +112,5 @@ func writeRestoredLogs(output io.Writer, logs []*archiveReport) {
 	}
 	fmt.Fprintln(output, "These logs are restored, without any record that was saved after the end of their archives:")
 	writeTable(output, rows)
+	fmt.Fprintln(output, "Grants are not restored: readers and writers reach these logs after 'epochlog access grant'.")
 }

@@ -50,12 +50,19 @@ func (r *restoredCluster) run(status int, text, stdin string, arguments ...strin
 	return result.Stdout
 }
 
-func (r *restoredCluster) startProcesses() {
+func (r *restoredCluster) startProcesses() (stop func()) {
+	var processes []*exec.Cmd
 	for _, role := range []string{"node", "witness"} {
 		process := exec.CommandContext(r.t.Context(), clustertest.GetBinary(r.t), role, "--config", ".epochlog/"+role+"/config.toml")
 		process.Dir, process.SysProcAttr = r.directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		require.NoError(r.t, process.Start())
 		r.t.Cleanup(func() { _ = process.Wait() }) // The end of the test's context kills it.
+		processes = append(processes, process)
+	}
+	return func() {
+		for _, process := range processes {
+			_, _ = process.Process.Kill(), process.Wait()
+		}
 	}
 }
 

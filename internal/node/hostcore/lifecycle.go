@@ -164,7 +164,10 @@ func (c *Core) finishOpening(now time.Time, s *slot, stored StoredLog) {
 	options.Log, options.Identity, options.Cluster = stored.Log, stored.Identity, c.cluster
 	options.Incarnation += c.incarnations[s.log]
 	if s.log != ids.DefaultLog {
-		options.Logger = c.logger.With("log", s.getName(), "log_id", s.log)
+		options.Logger = c.logger.With("log_id", s.log)
+		if name := s.getName(); name != "" { // A replica that init has restored has no record yet.
+			options.Logger = c.logger.With("log", name, "log_id", s.log)
+		}
 	}
 	if stored.isEmptied {
 		options.Logger.Warn("the files of the log are gone; copying it from the other members")

@@ -30,10 +30,10 @@ type LogSelection struct {
 	ExcludedLogs []ids.LogID
 }
 
-// SelectLogs returns at least one log, in order of IDs, and warnings about those that it leaves out. It skips the deleted
+// SelectLogs returns at least one log, in order of IDs, and warnings about their sources. It skips the deleted
 // ones. Of a log whose archive_url has changed from one store to another, it takes the later archive.
 func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog, warnings []string, err error) {
-	logsByID, newestEntries, omitted := map[ids.LogID]ArchivedLog{}, map[ids.LogID]archive.CatalogEntry{}, []archive.CatalogEntry(nil)
+	logsByID, newestEntries := map[ids.LogID]ArchivedLog{}, map[ids.LogID]archive.CatalogEntry{}
 	for _, url := range selection.URLs {
 		store, err := archive.OpenStore(url, selection.StoreOptions)
 		if err != nil {
@@ -43,21 +43,15 @@ func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog
 		if err != nil {
 			return nil, nil, fmt.Errorf("open the archive at %s: %w", url, err)
 		}
-		selection.Cluster, omitted = cluster.ID, append(omitted, cluster.ListOmittedLogs()...)
-		for _, snapshot := range cluster.Logs {
+		selection.Cluster = cluster.ID
+		for _, snapshot := range slices.Concat(cluster.Logs, cluster.ListInheritedLogs()) {
 			id := snapshot.Entry.Log
 			if other, isFound := logsByID[id]; !isFound || compareArchives(snapshot, other.Snapshot) > 0 {
 				logsByID[id] = ArchivedLog{snapshot, url}
 			}
-			if snapshot.Entry.Epoch > newestEntries[id].Epoch {
+			if snapshot.GetCluster() == cluster.ID && snapshot.Entry.Epoch > newestEntries[id].Epoch {
 				newestEntries[id] = snapshot.Entry
 			}
-		}
-	}
-	for _, entry := range omitted {
-		if _, isFound := logsByID[entry.Log]; !isFound {
-			warnings = append(warnings, fmt.Sprintf("%s is not restored: only cluster %s has it, from which %s was restored",
-				entry.FormatLog(), entry.Cluster, selection.Cluster))
 		}
 	}
 	if _, isFound := logsByID[ids.DefaultLog]; !isFound {
@@ -71,6 +65,12 @@ func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog
 	for _, id := range slices.Sorted(maps.Keys(logsByID)) {
 		if !newestEntries[id].IsDeleted && !slices.Contains(selection.ExcludedLogs, id) {
 			logs = append(logs, logsByID[id])
+		}
+	}
+	for _, log := range logs {
+		if log.GetCluster() != selection.Cluster {
+			warnings = append(warnings, fmt.Sprintf("%s comes from cluster %s, since %s, which was restored from that, has not archived it",
+				log.Entry.FormatLog(), log.GetCluster(), selection.Cluster))
 		}
 	}
 	return logs, warnings, checkSelectedLogs(selection.Cluster, logs)

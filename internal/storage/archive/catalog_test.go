@@ -119,3 +119,16 @@ func TestOnlyTheAuditOfAnIdleLogNeedsATurn(t *testing.T) {
 	f.task.Now = f.task.Now.Add(time.Hour)
 	require.Equal(t, "HasWork and NeedsTurn without one", getState(), []bool{false, true})
 }
+
+// The command waits for the operator's confirmation between the plan and its execution.
+func TestPurgeSparesALogThatIsLiveAgainSinceThePlan(t *testing.T) {
+	store := new(MemoryStore)
+	f, uploader := newNamedFixture(t, store, 7, "orders")
+	f.recordDeletion(store, 6)
+	purge, err := PlanPurge(t.Context(), store, "", 7)
+	require.NoError(t, err)
+	f.task.Epoch = 1000 // The witnesses have lost the deletion, and skipped epochs.
+	f.audit(uploader)
+	require.ErrorContains(t, purge.Execute(t.Context()), "no record that log orders (ID 7) was deleted")
+	require.NoError(t, readAll(t, f.getArchivedLog(), 0, 6))
+}

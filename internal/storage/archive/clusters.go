@@ -225,18 +225,32 @@ func (c *ClusterSnapshot) describe() string {
 	return fmt.Sprintf("%s (in %s, the last written of its %d logs)", newest.Describe(), newest.Entry.FormatLog(), len(c.Logs))
 }
 
-// ListOmittedLogs returns the logs of its ancestors that c has no object of. They may have been created after the restore.
-func (c *ClusterSnapshot) ListOmittedLogs() (omitted []CatalogEntry) {
-	ancestors := c.listAncestors()
-	for _, other := range c.Others {
-		for _, s := range other.Logs {
-			if slices.Contains(ancestors, other.ID) && !s.Entry.IsDeleted && c.FindLog(s.Entry.Log) == nil {
-				omitted = append(omitted, s.Entry)
+// ListInheritedLogs returns the logs of c's ancestors of which c has archived no segment, each as its latest ancestor has it.
+// The store cannot tell a log that c had yet to archive from one that it never had.
+func (c *ClusterSnapshot) ListInheritedLogs() (inherited []*Snapshot) {
+	ancestorIDs := c.listAncestors()
+	ancestors := slices.DeleteFunc(slices.Clone(c.Others), func(other *ClusterSnapshot) bool { return !slices.Contains(ancestorIDs, other.ID) })
+	slices.SortStableFunc(ancestors, func(left, right *ClusterSnapshot) int {
+		return cmp.Compare(len(right.listAncestors()), len(left.listAncestors()))
+	})
+	isDecided := map[ids.LogID]bool{}
+	for _, ancestor := range ancestors {
+		for _, s := range ancestor.Logs {
+			own := c.FindLog(s.Entry.Log)
+			if own != nil && own.HasSegment() || isDecided[s.Entry.Log] || s.needsAncestor() && !s.Entry.IsDeleted {
+				continue
+			}
+			isDecided[s.Entry.Log] = true
+			if own != nil || !s.Entry.IsDeleted {
+				inherited = append(inherited, s)
 			}
 		}
 	}
-	return omitted
+	return inherited
 }
+
+// needsAncestor reports whether the log was restored, and its cluster has yet to store a term history of it.
+func (s *Snapshot) needsAncestor() bool { return !s.HasSegment() && len(s.archive.Ancestors) > 0 }
 
 // supersedes reports whether other was restored from s, and was a drill: it added no
 // record, or s has saved one since the end of other.

@@ -116,7 +116,12 @@ func (p *Purge) visitObjects(ctx context.Context, visit func(Entry) error) error
 	return nil
 }
 
-// Execute deletes the objects.
+// Execute deletes the objects. It plans again, since the log may have been revived or inherited while the operator read the plan.
 func (p *Purge) Execute(ctx context.Context) error {
-	return p.visitObjects(ctx, func(entry Entry) error { return p.Snapshot.archive.store.Delete(ctx, entry.Key) })
+	store, entry := p.Snapshot.archive.store, p.Snapshot.Entry
+	current, err := PlanPurge(ctx, store, entry.Cluster, entry.Log)
+	if err != nil {
+		return err
+	}
+	return current.visitObjects(ctx, func(object Entry) error { return store.Delete(ctx, object.Key) })
 }
