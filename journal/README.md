@@ -214,6 +214,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A member with an emptied disk counted as an intact copy beside a damaged log](bugs/bug-emptied-disk-replaces-damaged-log.md)
 - [A restarted node took an emptied store for the wrong one](bugs/bug-emptied-store-refused.md)
 - [A member that had stayed empty passed for one that had lost its disk](bugs/bug-empty-account-passes-for-a-lost-disk.md)
+- [A log without segments refused its store after a loss of documents](bugs/bug-empty-log-refuses-its-store.md)
 - [`status` advised retiring a node that needed only a current list of witnesses](bugs/bug-empty-node-gets-wrong-advice.md)
 - [An equal checkpoint admitted a diverged copy (partly open)](bugs/bug-equal-checkpoint-admits-copy.md)
 - [An exception ended before the log had its commits](bugs/bug-exception-ends-before-catch-up.md)
@@ -337,11 +338,13 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Without witnesses, a past stall made writes depend on an async standby](bugs/bug-proposal-without-witnesses.md)
 - [The protocol changed without its version](bugs/bug-protocol-changed-without-its-version.md)
 - [A proxy that changes Accept-Encoding broke every S3 request](bugs/bug-proxy-breaks-s3-signature.md)
+- [A purge could delete the objects of a live log](bugs/bug-purge-follows-outdated-plan.md)
 - [A node whose `log/` was on another file system could not start after an override](bugs/bug-quarantine-across-file-systems.md)
 - [A quarantine on another file system filled it, and the node could not start](bugs/bug-quarantine-fills-volume.md)
 - [A queue on a nearly full interface is taken for jitter (open)](bugs/bug-queue-is-taken-for-jitter.md)
 - [The scheduler took its own queue for jitter](bugs/bug-queue-taken-for-jitter.md)
 - [Commits waited for a grant that was queued in a lower class](bugs/bug-queued-grant-is-not-promoted.md)
+- [Logs stayed with an uploader whose store had hung](bugs/bug-queued-uploader-hides-stall.md)
 - [Tests on real processes timed out on a preempted virtual machine](bugs/bug-race-detector-starves-test-clusters.md)
 - [A raised `sync_standbys` was not enforced](bugs/bug-raised-sync-standbys.md)
 - [The random test of the witnesses exceeded its fault model](bugs/bug-random-witness-faults-exceed-the-model.md)
@@ -411,6 +414,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An appointee led with less log than it had reported](bugs/bug-scan-shortens-appointed-log.md)
 - [A second `archive release` on an idle log had no effect](bugs/bug-second-archive-release-ignored.md)
 - [The second loss of a released object was not recorded](bugs/bug-second-loss-in-a-gap.md)
+- [A second restore left out the logs that the first had not archived yet](bugs/bug-second-restore-omits-logs.md)
 - [A disk of an earlier restore replaced a committed epoch](bugs/bug-second-restore-reuses-raft-terms.md)
 - [A skip among the lost epochs defeated the next skip](bugs/bug-second-skip-reuses-term.md)
 - [Seeds that failed at 12a52cf](bugs/bug-seeds-that-failed-at-12a52cf.md)

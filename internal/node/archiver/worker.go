@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -65,8 +66,8 @@ type Worker struct {
 	stagingCount                                  int
 	checkAt, writeCheckAt, uploadAt, readFailedAt time.Time
 	checkTurn, auditTurn                          turn
-	// isQueued is true while the job of isUploading waits for those of other logs.
-	isQueued atomic.Bool
+	// awaitedSlots is set while the job of isUploading waits for those of other logs. Their progress then stands for its own.
+	awaitedSlots atomic.Pointer[archive.Slots]
 	// lossCount is the uploader's, and progressSampledAt is when report.Progress was.
 	lossCount         uint64
 	progressSampledAt time.Time
@@ -266,11 +267,14 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	}
 	if w.isUploading && now.Sub(w.progressSampledAt) >= checkInterval {
 		w.report.Progress, w.progressSampledAt = uploader.GetProgress(), now
+		if slots := w.awaitedSlots.Load(); slots != nil {
+			w.report.Progress += slots.GetProgress()
+		}
 	}
 	if lossCount := uploader.GetLossCount(); lossCount != w.lossCount { // Objects are seldom lost in one log alone.
 		w.lossCount, queues.audits.changedAt = lossCount, now
 	}
-	defer func() { w.report.IsIdle = canUpload && (!w.isUploading || w.isQueued.Load()) }()
+	defer func() { w.report.IsIdle = canUpload && !w.isUploading }()
 	if w.report.Extent, w.report.IsStaging = uploader.GetExtent(), uploader.CountStaged() > 1; !canUpload || now.Before(w.uploadAt) {
 		return jobs
 	}
@@ -284,19 +288,17 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 		jobs = append(jobs, Job{
 			func(access *archive.Access) error {
 				task.ReadClock = access.ReadClock
-				w.isQueued.Store(true)
-				return access.RunPass(configuration.Policy.Archive.URL, func() error {
-					w.isQueued.Store(false)
-					return uploader.Advance(access.Lifetime, handle, access.Source, task)
+				return access.RunPass(configuration.Policy.Archive.URL, &w.awaitedSlots, func(ctx context.Context) error {
+					return uploader.Advance(ctx, handle, access.Source, task)
 				})
 			},
 			func(now time.Time, err error) { w.finishUpload(now, uploader, configuration.Epoch, err) },
 		})
-	} else if w.isUploading && !w.isQueued.Load() && w.stagingCount < maxStagingCount && uploader.CanStage(local.Log, task) {
+	} else if w.isUploading && w.awaitedSlots.Load() == nil && w.stagingCount < maxStagingCount && uploader.CanStage(local.Log, task) {
 		w.stagingCount++
 		jobs = append(jobs, Job{
 			func(access *archive.Access) error {
-				uploader.Stage(access.Lifetime, handle, access.Source, task)
+				uploader.Stage(access.NewUploadContext(configuration.Policy.Archive.URL), handle, access.Source, task)
 				return nil
 			},
 			func(time.Time, error) { w.stagingCount-- },

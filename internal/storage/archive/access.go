@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -34,12 +35,27 @@ func (a *Access) RunCheck(url string, work func() error) error {
 	return runInSlot(a.Lifetime, a.GetSlots(url).checks, work)
 }
 
-// RunPass runs work once few other logs of the host are in an Uploader.Advance for the store at url.
-func (a *Access) RunPass(url string, work func() error) error {
+// NewUploadContext returns a context whose requests count for the Slots.GetProgress of the store at url.
+func (a *Access) NewUploadContext(url string) context.Context {
 	if a.GetSlots == nil {
-		return work()
+		return a.Lifetime
 	}
-	return runInSlot(a.Lifetime, a.GetSlots(url).passes, work)
+	return context.WithValue(a.Lifetime, slotsKey{}, a.GetSlots(url))
+}
+
+// RunPass runs work once few other logs of the host are in an Uploader.Advance for the store at url.
+// Until then, awaited holds the Slots of that store.
+func (a *Access) RunPass(url string, awaited *atomic.Pointer[Slots], work func(context.Context) error) error {
+	if a.GetSlots == nil {
+		return work(a.Lifetime)
+	}
+	slots := a.GetSlots(url)
+	awaited.Store(slots)
+	defer awaited.Store(nil)
+	return runInSlot(a.Lifetime, slots.passes, func() error {
+		awaited.Store(nil)
+		return work(a.NewUploadContext(url))
+	})
 }
 
 // Open returns the archive of configuration. fingerprint is that of Reopen. Until the configuration has an ID, the result

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -24,7 +25,16 @@ type StorePool struct {
 }
 
 // Slots bound the work in progress for one store. The logs get them in the order of their requests.
-type Slots struct{ passes, checks *semaphore.Weighted }
+type Slots struct {
+	passes, checks *semaphore.Weighted
+	progress       atomic.Uint64
+}
+
+// slotsKey holds, in a context, the Slots whose progress noteProgress advances.
+type slotsKey struct{}
+
+// GetProgress returns a number that grows while the store answers any uploader.
+func (s *Slots) GetProgress() uint64 { return s.progress.Load() }
 
 // NewStorePool returns a pool whose stores have options.
 func NewStorePool(options StoreOptions) *StorePool {
@@ -57,7 +67,7 @@ func (p *StorePool) GetSlots(url string) *Slots {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.slots[url] == nil {
-		p.slots[url] = &Slots{semaphore.NewWeighted(maxConcurrentPasses), semaphore.NewWeighted(maxConcurrentChecks)}
+		p.slots[url] = &Slots{passes: semaphore.NewWeighted(maxConcurrentPasses), checks: semaphore.NewWeighted(maxConcurrentChecks)}
 	}
 	return p.slots[url]
 }

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -43,13 +45,34 @@ func TestNewKeysReachEveryUserOfAPooledStore(t *testing.T) {
 	}
 }
 
+func TestRetryWithoutAnAnswerIsNoProgressForQueuedLogs(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "archive.toml")
+	pool, progressValues := NewStorePool(StoreOptions{SettingsPath: path}), make(chan uint64, maxRequestAttempts)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		progressValues <- pool.GetSlots("s3://bucket").GetProgress()
+		panic(http.ErrAbortHandler)
+	}))
+	defer server.Close()
+	const format = "version = 1\nendpoint = %q\nregion = 'east'\naccess_key_id = 'key'\nsecret_access_key = 'secret'"
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, format, server.URL), 0o600))
+	store, err := pool.Open("s3://bucket")
+	require.NoError(t, err)
+	access := Access{Lifetime: ctx, GetSlots: pool.GetSlots}
+	go func() { _ = createObject(access.NewUploadContext("s3://bucket"), store, "key", []byte("content")) }()
+	require.Equal(t, "whether the first attempt is progress", <-progressValues > 0, true)
+	require.Equal(t, "progress at the third attempt, against the second", <-progressValues, <-progressValues)
+}
+
 func TestPassesAreBoundedForEachStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		access, release := Access{Lifetime: t.Context(), GetSlots: NewStorePool(StoreOptions{}).GetSlots}, make(chan struct{})
 		var startedCount atomic.Int64
 		for range 100 {
 			go func() {
-				_ = access.RunPass("s3://stalled", func() error {
+				_ = access.RunPass("s3://stalled", new(atomic.Pointer[Slots]), func(context.Context) error {
 					startedCount.Add(1)
 					<-release
 					return nil
@@ -58,7 +81,7 @@ func TestPassesAreBoundedForEachStore(t *testing.T) {
 		}
 		synctest.Wait()
 		require.Equal(t, "passes in progress", startedCount.Load(), maxConcurrentPasses)
-		require.NoError(t, access.RunPass("s3://other", func() error { return nil }))
+		require.NoError(t, access.RunPass("s3://other", new(atomic.Pointer[Slots]), func(context.Context) error { return nil }))
 		close(release)
 		synctest.Wait()
 		require.Equal(t, "finished passes", startedCount.Load(), 100)

@@ -94,6 +94,10 @@ func (s s3Sender) Do(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	if request.Method == http.MethodPut && request.ContentLength > 0 {
 		body := &observedBody{ctx, request.Body, request.Body}
+		// Each retry to a hung server fills a new socket buffer, which must not keep the queued logs waiting.
+		if !strings.HasPrefix(request.Header.Get("Amz-Sdk-Request"), "attempt=1;") {
+			body.ctx = context.WithValue(ctx, slotsKey{}, nil)
+		}
 		if request.Body = body; s.limit != nil {
 			body.input = s.limit(ctx, body.input)
 		}

@@ -193,6 +193,9 @@ func noteProgress(ctx context.Context) {
 	if observe, isSet := ctx.Value(progressKey{}).(func()); isSet {
 		observe()
 	}
+	if slots, isSet := ctx.Value(slotsKey{}).(*Slots); isSet {
+		slots.progress.Add(1)
+	}
 }
 
 // isReadRefusal reports a failure that a retry does not change, and that may concern one object or all.
