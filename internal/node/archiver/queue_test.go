@@ -25,7 +25,9 @@ func TestQueuedUploaderReportsProgressOnlyWhileTheStoreAnswers(t *testing.T) {
 			}
 			jobs := worker.TakeJobs(h.now, h.locals[index])
 			require.Equal(t, "count of jobs, a check and a pass", len(jobs), 2)
-			go func() { _ = jobs[1].Run(&archive.Access{Lifetime: t.Context(), Source: emptySource{}, GetSlots: getSlots}) }()
+			go func() {
+				_ = jobs[1].Run(&archive.Access{Lifetime: t.Context(), Source: emptySource{}, GetSlots: getSlots})
+			}()
 			synctest.Wait()
 		}
 		last := h.workers[11]

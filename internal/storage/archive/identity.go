@@ -77,11 +77,12 @@ func propose(ctx context.Context, store Store, identity Identity) (*Archive, err
 	}
 	a := &Archive{Identity: identity, store: store, isOwn: true, isProposed: true}
 	existing, err := Open(ctx, store, identity.Cluster, identity.Log)
-	if err == nil {
+	switch {
+	case err == nil:
 		a.ID = existing.ID
-	} else if !errors.Is(err, ErrNotFound) {
+	case !errors.Is(err, ErrNotFound):
 		return nil, err
-	} else if identity.Log != ids.DefaultLog {
+	case identity.Log != ids.DefaultLog:
 		if a.ID, err = a.proposeSharedID(ctx); err != nil {
 			return nil, err
 		}
