@@ -182,6 +182,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A restored cluster was complete before it had copied its ancestor's older log](bugs/bug-complete-before-older-log-is-copied.md)
 - [A complete recovery without `wal_keep_size` was refused](bugs/bug-complete-recovery-cannot-prove.md)
 - [A conditional append passed after an override had replaced the records](bugs/bug-condition-passes-after-override.md)
+- [A condition, and some hints, reached another log](bugs/bug-condition-and-hints-reach-another-log.md)
 - [A corrected default hid the connections that still had it](bugs/bug-connection-keeps-async-default.md)
 - [A stored append matched ErrRefused](bugs/bug-context-cause-matches-as-outcome.md)
 - [A corrected setting counted before the server's processes had applied it](bugs/bug-correction-counts-before-it-applies.md)

@@ -31,6 +31,7 @@ type changeFlags struct {
 	wait             bool
 	allowHistoryLoss bool
 	ifEpoch          uint64
+	ifLogID          uint64
 	reason           string
 	timeout          units.Duration
 	// waitFor is the stage of a join at which the wait ends, or empty.
@@ -46,6 +47,7 @@ func addChangeFlags(command *cobra.Command) *changeFlags {
 	command.Flags().Var(&flags.timeout, "timeout", "stop waiting after this time (default: never with --wait)")
 	command.Flags().Lookup("timeout").DefValue = "" // Otherwise the help adds "(default 0s)".
 	command.Flags().Uint64Var(&flags.ifEpoch, "if-epoch", 0, "refuse unless the current epoch is `N`")
+	command.Flags().Uint64Var(&flags.ifLogID, ifLogIDFlag, 0, "refuse unless the log has this `ID`; --if-epoch needs it for any log but default")
 	command.Flags().StringVar(&flags.reason, "reason", "", "`text` to record in the history")
 	addYesFlag(command)
 	addJSONFlag(command)
@@ -94,16 +96,16 @@ func (f *changeFlags) bindChange(command *cobra.Command, buildChange func(argume
 		if err != nil {
 			return withExitStatus(exitUsage, err)
 		}
-		logName := getLogName(command)
+		logName := getHintLogName(command)
 		if change.IsClusterWide() || change.Kind == topology.KindSetMember && change.Key == "sync_eligible" {
 			if command.Flags().Changed(logFlag) {
 				return newUsageError("%s belongs to all logs, so it takes no --log", change.Key)
 			}
-			logName = ""
+			logName = getDefaultHintLogName()
 		}
 		return runWithClusterClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 			if !isLogPattern(logName) {
-				return f.runChange(command, client.ForLog(logName), change, nil)
+				return explainLogError(f.runChange(command, client.ForLog(logName), change, nil), logName)
 			}
 			logs, err := bindLogs(command, client, []string{logName}, false)
 			if err != nil {
@@ -139,6 +141,10 @@ func (f *changeFlags) runChange(command *cobra.Command, client *admin.Client, ch
 // report as it goes. It calls onCommit, if not nil, before it waits. It returns
 // a report whenever the change was planned or committed, even with an error.
 func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client, change topology.Change, onCommit func(*changeReport) error) (*changeReport, error) {
+	client, err := f.pinLog(client)
+	if err != nil {
+		return nil, err
+	}
 	change = f.applyTo(change)
 	outcome, isShown, err := f.commitChange(command, client, change)
 	if err != nil {
@@ -161,6 +167,20 @@ func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client
 		return report, nil
 	}
 	return report, f.awaitChange(command, client, change, report)
+}
+
+// pinLog binds client to the log of --if-log-id. A later log of the same name counts its epochs anew, so --if-epoch alone could match it.
+func (f *changeFlags) pinLog(client *admin.Client) (*admin.Client, error) {
+	switch name := client.GetLogName(); {
+	case f.ifLogID != 0 && isDefaultLog(name):
+		return nil, newUsageError("--if-log-id is %d, but this change concerns the log default, whose ID is 0", f.ifLogID)
+	case f.ifLogID != 0:
+		return client.ForLogID(name, ids.LogID(f.ifLogID)), nil
+	case f.ifEpoch != 0 && !isDefaultLog(name):
+		return nil, newUsageError("--if-epoch needs --if-log-id, since a later log named %s would have the same epochs; "+
+			"'epochlog status --log %[1]s --json' shows both, as epoch and log_id", name)
+	}
+	return client, nil
 }
 
 // applyTo returns change with the fields that the flags set.

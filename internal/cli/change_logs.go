@@ -90,6 +90,14 @@ func (f *changeFlags) runChangeOnLogs(command *cobra.Command, logs []*admin.Clie
 	if f.ifEpoch != 0 && len(logs) > 1 {
 		return newUsageError("--if-epoch needs a single log, since each has its own epochs, but %d are selected", len(logs))
 	}
+	if f.ifLogID != 0 && len(logs) > 1 {
+		return newUsageError("--if-log-id needs a single log, but %d are selected", len(logs))
+	}
+	pinned, err := f.pinLog(logs[0])
+	if err != nil {
+		return err
+	}
+	logs[0] = pinned
 	changes := make([]logChange, len(logs))
 	if err := errors.Join(visitLogs(logs, func(index int, log *admin.Client) (err error) {
 		changes[index], err = f.planLogChange(command.Context(), log, buildChange)

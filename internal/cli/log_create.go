@@ -41,6 +41,9 @@ then names the logs that are not writable yet and exits with 4.`,
 		if flags.ifEpoch != 0 {
 			return newUsageError("--if-epoch does not apply to a new log, which has no epoch")
 		}
+		if flags.ifLogID != 0 {
+			return newUsageError("--if-log-id does not apply to a new log, which has no ID")
+		}
 		_, placementErr := topology.ParseReplicas(request.Replicas)
 		policy, policyErr := parseSettings(settings)
 		if err := cmp.Or(admin.ValidateLogNames(names), placementErr, policyErr); err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"slices"
@@ -16,6 +17,7 @@ import (
 const (
 	logFlag     = "log"
 	logVariable = "EPOCHLOG_LOG"
+	ifLogIDFlag = "if-log-id"
 )
 
 // patternCommands act on every log that --log matches.
@@ -53,11 +55,14 @@ func addLogFlags(command *cobra.Command) {
 		command.Flags().String(logFlag, "", "`name` of the log (default $"+logVariable+", else default)")
 		command.Flags().Lookup(logFlag).Hidden = !concernsLog(command)
 	}
+	if flag := command.Flags().Lookup(ifLogIDFlag); flag != nil {
+		flag.Hidden = !concernsLog(command) && !slices.Contains([]string{"log delete", "log place", "standby remove"}, getCommandName(command))
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := checkLogFlag(command); err != nil {
 			return command.FlagErrorFunc()(command, err) // A restore_command must not fail with a status that ends the recovery.
 		}
-		return explainLogError(run(command, arguments), getLogName(command))
+		return explainLogError(run(command, arguments), getHintLogName(command))
 	}
 }
 
@@ -67,6 +72,19 @@ func getLogName(command *cobra.Command) string {
 		return name
 	}
 	return os.Getenv(logVariable)
+}
+
+// getHintLogName returns the --log of the commands that command suggests.
+func getHintLogName(command *cobra.Command) string {
+	return cmp.Or(getLogName(command), getDefaultHintLogName())
+}
+
+// getDefaultHintLogName names `default` if a suggested command would otherwise act on the log of logVariable.
+func getDefaultHintLogName() string {
+	if os.Getenv(logVariable) == "" {
+		return ""
+	}
+	return topology.DefaultLogName
 }
 
 // isDefaultLog reports whether a result of getLogName means `default`.

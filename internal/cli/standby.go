@@ -39,7 +39,7 @@ from the member's setting; 'standby set' changes those.`,
 	command.Flags().StringVar(&member.Site, "site", "", "`name` of the node's site")
 	command.Flags().StringVar(&member.Address, "address", "", "`HOST:PORT` at which the other processes reach the node")
 	command.Flags().BoolVar(&member.SyncEligible, "sync-eligible", true, "let the node become a synchronous standby or the primary")
-	command.Flags().StringVar(&history, "history", "", "keep a longer `window` than the policy: a size, a duration or until_trim")
+	command.Flags().StringVar(&history, "history", "", "keep a longer `window` of the log default than its policy: a size, a duration or until_trim")
 	requireFlags(command, "site", "address")
 	flags := addJoinFlags(command)
 	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {

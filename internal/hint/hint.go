@@ -26,6 +26,9 @@ func ConcernsLog(command string) bool { return concernsLog[command] }
 // commandPattern matches a command's name, and then its arguments: up to a quote or the end of the clause.
 var commandPattern = regexp.MustCompile("\\bepochlog ([a-z][a-z-]*)( backup [a-z]+| [a-z][a-z-]*)?([^`';\n]*)")
 
+// clusterKeyPattern matches the arguments of "standby set" and "policy set" that concern all logs, and refuse --log.
+var clusterKeyPattern = regexp.MustCompile(`^ (\S+ sync_eligible|failure_timeout) `)
+
 // AddLogFlag inserts --log into each command in text that concerns a log and names none. An empty logName changes nothing.
 func AddLogFlag(text, logName string) string {
 	if logName == "" || !strings.Contains(text, "epochlog ") {
@@ -37,7 +40,7 @@ func AddLogFlag(text, logName string) string {
 		if _, isSubcommand := concernsLog[command+groups[2]]; isSubcommand {
 			command, arguments = command+groups[2], groups[3]
 		}
-		if !concernsLog[command] || strings.Contains(arguments, " --log ") {
+		if !concernsLog[command] || strings.Contains(arguments, " --log ") || clusterKeyPattern.MatchString(arguments) {
 			return match
 		}
 		return "epochlog " + command + " --log " + logName + arguments

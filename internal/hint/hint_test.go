@@ -10,6 +10,8 @@ func TestAddLogFlagNamesTheLogOnlyWhereItApplies(t *testing.T) {
 		"epochlog postgres restore-wal FILE":               "epochlog postgres restore-wal --log lab FILE",
 		"epochlog failover resume":                         "epochlog failover resume",
 		"epochlog standby remove east-1":                   "epochlog standby remove east-1",
+		"epochlog standby set a sync_eligible true":        "epochlog standby set a sync_eligible true",
+		"epochlog policy set failure_timeout 3s":           "epochlog policy set failure_timeout 3s",
 		"epochlog verify --log other":                      "epochlog verify --log other",
 		"epochlog standby set a history 1d --log other":    "epochlog standby set a history 1d --log other",
 		"epochlog: refused":                                "epochlog: refused",

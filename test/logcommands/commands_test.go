@@ -125,9 +125,37 @@ func TestPatternSelectsSeveralLogs(t *testing.T) {
 	expectRun(t, cluster, 0, "verify --log lab-*", "Log lab-1:", "Log lab-2:")
 	require.Equal(t, "whether check has a verdict", cluster.Run("", "check", "--log", "lab-*").Status <= 1, true)
 
-	epoch := runJSON[admin.Status](t, cluster, "status --log ward").Epoch
-	expectRun(t, cluster, exitRefused, fmt.Sprint("policy set max_record_bytes 1MiB --log ward --if-epoch ", epoch+1), "requires epoch")
-	expectRun(t, cluster, 0, fmt.Sprint("policy set max_record_bytes 1MiB --log ward --if-epoch ", epoch))
+	status := runJSON[admin.Status](t, cluster, "status --log ward")
+	conditional := fmt.Sprintf("policy set max_record_bytes 1MiB --log ward --if-log-id %d --if-epoch ", status.LogID)
+	expectRun(t, cluster, exitRefused, fmt.Sprint(conditional, status.Epoch+1), "requires epoch")
+	expectRun(t, cluster, 0, fmt.Sprint(conditional, status.Epoch))
+}
+
+func TestConditionalChangeDoesNotReachALaterLogOfThatName(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.CreateLogs("orders")
+	condition := fmt.Sprint(" --if-log-id ", listLogs(t, cluster, "orders")[0].ID)
+	cluster.DeleteLogs("orders")
+	cluster.CreateLogs("orders")
+	cluster.MustRun("a\n", "append", "--log", "orders")
+	epoch := listLogs(t, cluster, "orders")[0].Epoch
+	for commandLine, status := range map[string]int{"log delete orders": 0, "trim 1 --log orders": exitRefused} {
+		commandLine = fmt.Sprint(commandLine, " --yes --if-epoch ", epoch)
+		expectRun(t, cluster, exitUsage, commandLine, "needs --if-log-id")
+		expectRun(t, cluster, status, commandLine+condition, "deleted")
+	}
+	body := fmt.Sprintf(`{"offset": 1, "if_epoch": %d}`, epoch)
+	callProcess(t, cluster, "witness-1", "POST", "/v1/logs/orders/trim", body).expect(t, 400, "malformed")
+	require.Equal(t, "records of the new log", cluster.MustRun("", "read", "--log", "orders"), "a\n")
+}
+
+func TestHintsOfAClusterCommandIgnoreTheLogOfTheEnvironment(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.CreateLogs("orders")
+	orders := cluster.ForLog("orders")
+	addition := "standby add east-1 --site east --history 7d --address " + cluster.FindProcess("east-1").Address
+	expectRun(t, orders, exitRefused, addition, "epochlog standby set --log default east-1 history")
+	expectRun(t, orders, 0, "standby add east-2 --site east --history 7d --address 127.0.0.1:1 --dry-run", "applies to the log default only")
 }
 
 func TestSuggestedOverrideActsOnItsLog(t *testing.T) {

@@ -117,9 +117,10 @@ func (a *witnessAdminAPI) executeChange(selector logSelector, writer http.Respon
 	if change.Log != ids.DefaultLog && change.Log != log {
 		return wire.NewError(wire.CodeMalformed, "the body has log %d, but the path names the log %q, whose ID is %d", change.Log, selector.name, log)
 	}
-	// A retry that has only the name could reach the next log of that name, whose history lacks the request ID.
-	if !selector.isDefault() && selector.id == nil && !change.DryRun && (change.Kind == topology.KindDeleteLog || change.Request != "") {
-		return wire.NewError(wire.CodeMalformed, "a deletion, and a change with a request_id, need the query parameter log_id, "+
+	// A retry that has only the name could reach the next log of that name, whose history lacks the request ID, and whose epochs start anew.
+	needsID := change.Kind == topology.KindDeleteLog || change.Request != "" || change.IfEpoch != 0
+	if !selector.isDefault() && selector.id == nil && !change.DryRun && needsID {
+		return wire.NewError(wire.CodeMalformed, "a deletion, and a change with a request_id or if_epoch, need the query parameter log_id, "+
 			"so that no retry reaches a later log of that name; the log %q has log_id=%d", selector.name, log)
 	}
 	change.Log = log

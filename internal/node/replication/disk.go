@@ -28,6 +28,7 @@ type Log interface {
 	DismissTornTails()
 	ListDivergedQuarantines() []string
 	GetDiskProgress() uint64
+	HasLargerLog() bool
 	GetMaintenanceError() error
 	IsCached(position ids.Position) bool
 	ExtendCache(byteCount int64)

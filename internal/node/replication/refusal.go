@@ -127,6 +127,10 @@ func (p *primary) checkSpace() *wire.Error {
 		}
 		name = p.findStandby(p.selected[index].Member).member.Name
 	}
+	if p.node.log.HasLargerLog() {
+		return wire.NewError(wire.CodeDiskFull, "the disk of %s is full down to its reserve, and another log is larger than this one; "+
+			"`epochlog log list` shows which to shorten or move", name)
+	}
 	remedy := "`epochlog standby remove`, `epochlog trim` or `epochlog policy set history_bytes`"
 	if p.node.GetConfiguration().LogKind == topology.LogKindPostgres {
 		remedy = "`epochlog standby remove` or `epochlog postgres trim`"

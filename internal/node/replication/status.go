@@ -17,18 +17,19 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 	}
 	view := n.GetReadView(now)
 	status := wire.NodeStatus{
-		Name:        n.self.Name,
-		Report:      n.getReport(now),
-		Removed:     n.isRemoved(),
-		IsAbandoned: n.peers.IsAbandoned(),
-		HasConflict: n.peers.GetConflict() != nil,
-		Readable:    view.Refusal == nil,
-		FirstOffset: view.GetStoredFirst(),
-		Backfill:    n.getBackfillStatus(),
-		Detached:    n.log.ListDetached(),
-		Durable:     n.log.GetState().Durable,
-		Lag:         view.Lag,
-		FreeBytes:   n.log.GetFreeBytes(),
+		Name:         n.self.Name,
+		Report:       n.getReport(now),
+		Removed:      n.isRemoved(),
+		IsAbandoned:  n.peers.IsAbandoned(),
+		HasConflict:  n.peers.GetConflict() != nil,
+		Readable:     view.Refusal == nil,
+		FirstOffset:  view.GetStoredFirst(),
+		Backfill:     n.getBackfillStatus(),
+		Detached:     n.log.ListDetached(),
+		Durable:      n.log.GetState().Durable,
+		Lag:          view.Lag,
+		FreeBytes:    n.log.GetFreeBytes(),
+		HasLargerLog: n.log.HasLargerLog(),
 
 		HasDamagedHistory: (n.hasDamagedHistory() || n.hasDetachedDamage()) && !n.keeper.IsAllDamageAbandoned(new(n.describeReplica(now))),
 	}

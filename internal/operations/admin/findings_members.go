@@ -160,6 +160,10 @@ func (l *findingList) diagnoseDisk(status *Status, member *MemberStatus) {
 // addDiskFull names the archive's hold if that is most of the log of node and starts before its windows, since no shorter window frees it.
 // A working archive holds the unfinished segment too.
 func (l *findingList) addDiskFull(status *Status, node *wire.NodeStatus, message string) {
+	if node.HasLargerLog {
+		l.add(SeverityCritical, "disk_full", "epochlog log list", "%s; another log takes more of that disk", message)
+		return
+	}
 	command := suggestSpaceCommand(status)
 	if archive := status.getArchiveView(); archive != nil && archive.HeldBytes > max(getRetainedBytes(node)/2, status.Configuration.Policy.SegmentBytes) {
 		windowStart := min(node.Copy.PolicyStart.Position, node.Copy.OwnStart.Position, status.primary.Report.Saved.Position)

@@ -163,6 +163,9 @@ func (p planner) describeNodeAddition(logs []*topology.View) {
 	if len(names) > 0 {
 		p.addNote("%s also copies %s, whose placement needs it", name, describeLogs(names))
 	}
+	if p.change.Member.History != nil {
+		p.addNote("the history window applies to the log default only; for another log, run 'epochlog standby set %s history WINDOW --log NAME'", name)
+	}
 	if len(names) < len(logs) {
 		p.addNote("no primary and no other replica moves to %s until 'epochlog rebalance'", name)
 	}

@@ -29,6 +29,8 @@ type NodeStatus struct {
 	Lag         Lag        `json:"lag"`
 	// FreeBytes is the space left for log, above the reserve.
 	FreeBytes int64 `json:"free_bytes"`
+	// HasLargerLog is true if another log takes more of the node's disk.
+	HasLargerLog bool `json:"has_larger_log,omitempty"`
 	// HasDamagedHistory is true if there is damage in log that this node keeps
 	// for longer than its peers, so that they cannot repair it.
 	HasDamagedHistory bool `json:"has_damaged_history,omitempty"`

@@ -24,6 +24,8 @@ type space struct {
 	volumeFreeBytes int64
 	// maxAppendedBytes is the value of Store.appendedBytes at which GetFreeBytes returns 0.
 	maxAppendedBytes int64
+	// hasLargerLog is true if another log of the store had more bytes at the last refresh.
+	hasLargerLog bool
 	// isWriteRefused is set from a flush that got ErrNoSpace until one succeeds. A quota or
 	// a lack of inodes does not show in the volume's free bytes.
 	isWriteRefused bool
@@ -75,6 +77,9 @@ func (l *Log) getFreeBytesLocked() int64 {
 	return freeBytes
 }
 
+// HasLargerLog reports whether another log takes more of the volume, so that it is the one to shorten.
+func (l *Log) HasLargerLog() bool { return l.getSpace().hasLargerLog }
+
 func (l *Log) getSpace() space {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -85,8 +90,11 @@ func (l *Log) getSpace() space {
 func (s *Store) refreshSpace(logs []*Log) error {
 	// What Append and Flush consume during the call is counted twice rather than not at all.
 	stored, headroomBytes := make([]ids.Position, len(logs)), make([]int64, len(logs))
+	sizes, maxSize := make([]ids.Position, len(logs)), ids.Position(0)
 	for index, l := range logs {
-		stored[index] = l.GetState().Stored.Position
+		state := l.GetState()
+		stored[index], sizes[index] = state.Stored.Position, state.End.Position-state.First.Position
+		maxSize = max(maxSize, sizes[index])
 	}
 	volumeFreeBytes, err := s.fs.GetFreeBytes(s.directory)
 	if err != nil {
@@ -101,7 +109,7 @@ func (s *Store) refreshSpace(logs []*Log) error {
 	}
 	for index, l := range logs {
 		l.mutex.Lock()
-		l.space.volumeFreeBytes = volumeFreeBytes
+		l.space.volumeFreeBytes, l.space.hasLargerLog = volumeFreeBytes, sizes[index] < maxSize
 		l.space.maxAppendedBytes = appendedBytes + volumeFreeBytes + headroomBytes[index] + reclaimableBytes - s.reserveBytes
 		l.mutex.Unlock()
 	}
