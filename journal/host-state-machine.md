@@ -63,5 +63,5 @@ and led the term for which the witnesses had already found it gone. They deposed
 ## What remains
 
 - The ticker, the scrub and the store's maintenance scan all replicas.
-- A node that is added again with an old disk gets no tombstone for logs that dropped it while it was no node. It keeps those files.
+- A log keeps the tombstones of 16 former nodes, and the witnesses those of 10,001 deleted logs. A node that is added again after more than that keeps its old files.
 - An old image from before a log's creation looks like a crash before that creation. Both give an empty replica with the host's disk ID, as any old image has.

@@ -53,3 +53,12 @@ A log that has its placement is planned only when it or the cluster's record cha
 - It also found two removals that waited for each other: a replica that was retiring needed the one on a dead, leaving node to take its place in the commit set. `cancel_retirement` keeps the first.
 - The steps of one tick all saw the same load, and would choose the same node. The load now counts a step when it is proposed.
 - The first rule skipped the guard at the request if another member had the window, and ended the window at once, as an operator's removal does. If that member then lost its hold, the last copy would leave.
+
+## An independent check
+
+An independent model tester tried these on real processes, and read every record back afterwards: two removals at once, one of a dead node with the last copy of two windows; a new placement, a failover, a dropped hold and
+the removal of the successor during those moves; a removed node that was added again with the files of a moved and of a deleted log; stale files during an override; deletions during a backfill, with a slow disk and SIGKILL;
+creations and deletions on full disks; and 210 failed replicas on one node. None lost a record or served a stale one.
+
+It found [a rebalance that ended unevenly](bugs/bug-rebalance-ends-unevenly.md), [a window that was given up without need](bugs/bug-returning-node-loses-its-window.md),
+[a fence that was too low](bugs/bug-returning-log-replays-old-pages.md), and [conditions and hints that reached another log](bugs/bug-condition-and-hints-reach-another-log.md).

@@ -121,7 +121,8 @@ func (c *Configuration) CheckNodeMayGo(name string, eligibleCount int) error {
 			name, eligibleCount, syncStandbys, c.Name, syncStandbys+1)
 	case syncStandbys == 0 && c.getMemberName(c.Primary().Member) == name:
 		return Refuse("%s is the primary of log %s, which has no synchronous standby to hand over to; "+
-			"run `epochlog policy set --log %[2]s sync_standbys 1` first", name, c.Name)
+			"run `epochlog policy set --log %[2]s sync_standbys 1` first; if %[1]s is lost for good, `epochlog status --log %[2]s` "+
+			"names the override that replaces it", name, c.Name)
 	}
 	return nil
 }
@@ -173,7 +174,7 @@ func (p Placement) CountEligibleReplicas(site string, capacity SiteCapacity) int
 	return min(capacity.EligibleCount, p.Replicas[site])
 }
 
-// HomeSiteKey, as the Key of a KindSetPlacement, changes only the home site, and keeps the replicas of the newest epoch.
+// HomeSiteKey is the Key of a KindSetPlacement that changes only the home site, and keeps the replicas of the newest epoch.
 const HomeSiteKey = "home_site"
 
 // setPlacement keeps the home site, unless the request names one or gives it no replica.
