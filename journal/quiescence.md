@@ -41,7 +41,19 @@ after a thirty-second of its age, which is the precision of the index.
 
 ## Gains
 
-With 1,000 idle logs, on a machine that was busy with other work, a node fell from 0.37–0.73 cores to 0.07–0.09.
+Each node has a replica of every log. All seven processes shared three cores of a machine with a load average of 70 to 270, so the figures are noisy.
+Each is the range over the four nodes in one run, and was taken 15 to 45 s after the creation, before the first scrub pass had ended.
+
+| Change | Logs | Cores for a node | Resident memory |
+|---|---|---|---|
+| Before | 1,000 | 0.37–0.73 | 200 MB |
+| Quiescent links, no cache and no queue; ticks every 200 ms | 1,000 | 0.15–0.36 | 90–105 MB |
+| And no ticks, in two runs | 1,000 | 0.07–0.09, and 0.09–0.13 | 155–225 MB: without garbage, no collection had freed the buffers yet |
+| The same | 3,000 | 0.11–0.15 | 160–210 MB |
+| And a quiescent replica starts no busy-polling | 3,000 | 0.10–0.12 | 160–220 MB |
+
+**The target of 0.05 cores is missed.** At 3,000 logs, before the last change, the replicas' events were a tenth of the profile. The rest was
+busy-polling (24%), polling the sockets (14%), the collector (13%) and `Store.Maintain` (11%). The heap was 41 KB for each replica, and a log's directory 28 KiB.
 
 ## Wrong guesses
 
@@ -52,6 +64,9 @@ With 1,000 idle logs, on a machine that was busy with other work, a node fell fr
 
 ## Left
 
+- **Creating 3,000 logs at once still overloads three cores for good**, while twelve batches of 250 take 41 to 49 s. A primary that refuses writes ticks
+  every 10 ms, those ticks were two thirds of the profile, and the nodes then answer no probe in time. A budget for ticks is no safe cure by itself:
+  a gap of 100 ms counts as a pause of the process, and would forgive a frozen standby.
 - A log with an archive ticks once a second, because its worker polls for its turn. It also keeps the 32 KiB queue.
 - While a node is down, each primary with a replica there dials it by itself, and ticks every 200 ms.
 - A linearizable query wakes all links for 250 ms. One shared heartbeat could answer it.

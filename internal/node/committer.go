@@ -148,7 +148,8 @@ func (r *Replica) processOutput(now time.Time) {
 	r.dispatch(now, &h.ready)
 	h.hostCore.HandleOutput(now, r.opened, &h.ready)
 	h.ready.Reset()
-	if isAwaited := r.core.IsAwaited(); isAwaited && !r.isAwaited {
+	isAwaited := r.core.IsAwaited() && !r.core.IsQuiescent() // Otherwise each burst of heartbeats starts busy-polling.
+	if isAwaited && !r.isAwaited {
 		r.isAwaited, h.awaitedCount = true, h.awaitedCount+1
 	} else if !isAwaited && r.isAwaited {
 		r.isAwaited, h.awaitedCount = false, h.awaitedCount-1
