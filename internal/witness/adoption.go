@@ -158,7 +158,7 @@ func (c *Core) resolveNameConflict(adopted *adoption, proposal *batch) *adoption
 
 func (a *adoption) rename() *adoption {
 	if !a.record.IsDeleted {
-		a.record.Name, a.isEdited = fmt.Sprintf("%.40s.old-%d", a.record.Name, a.record.Log), true
+		a.record.Name, a.isEdited = topology.FormatOldLogName(a.record.Name, a.record.Log), true
 		a.summary += "; renamed this log to " + a.record.Name
 	}
 	return a

@@ -17,6 +17,12 @@ func (a *witnessAdminAPI) findConfiguration(ctx context.Context, selector logSel
 		return a.findAppliedLog(selector), nil
 	}
 	configuration, err := a.server.ReadLog(ctx, selector.name)
+	if selector.id != nil && !selector.isDefault() && (err == nil || errors.Is(err, witness.ErrUnknownLog)) {
+		if renamed := a.server.FindLogByID(*selector.id); renamed != nil && renamed.Name == topology.FormatOldLogName(selector.name, *selector.id) {
+			return nil, wire.NewError(wire.CodeLogDeleted, "the log %q with ID %d has lost its name in a recovery of the witnesses; its records are in the log %q",
+				selector.name, *selector.id, renamed.Name)
+		}
+	}
 	switch {
 	case errors.Is(err, witness.ErrUnknownLog) && selector.id != nil:
 		return nil, wire.NewError(wire.CodeLogDeleted, "the log %q with ID %d was deleted", selector.name, *selector.id)

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"fmt"
 	"path"
 	"regexp"
 	"slices"
@@ -39,6 +40,11 @@ func ValidateLogName(name string) error {
 		return Refuse("log name %.80q must be 1 to 63 lowercase letters, digits, '.', '_' or '-', and start with a letter or digit", name)
 	}
 	return nil
+}
+
+// FormatOldLogName returns the name that a recovery of the witnesses gives log if a later one has name too.
+func FormatOldLogName(name string, log ids.LogID) string {
+	return fmt.Sprintf("%.40s.old-%d", name, log)
 }
 
 // ValidateLogPattern checks a pattern for MatchLogPattern.
