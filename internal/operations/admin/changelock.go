@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -24,20 +25,43 @@ func (c *Client) lockChanges(ctx context.Context, request ChangeRequest) (unlock
 	if request.DryRun || request.Kind.IsOverride() { // A plan takes no epoch, and an override must not wait.
 		return func() {}, nil
 	}
-	locks := &c.GetClusterClient().changeLocks
-	stored, _ := locks.LoadOrStore(c.getLogID(), make(chan struct{}, 1))
-	lock := stored.(chan struct{})
-	select {
-	case lock <- struct{}{}:
-	case <-time.After(maxQueueWait):
-		return nil, ErrQueued
-	case <-ctx.Done():
-		return nil, ErrQueued
+	ctx, cancel := context.WithTimeout(ctx, maxQueueWait)
+	defer cancel()
+	// Trims pass a queue of their own first, so that writers can put at most one ahead of an operator's change.
+	unlockTrims := func() {}
+	if request.Kind == topology.KindTrim {
+		if unlockTrims, err = c.enterQueue(ctx, changeQueue{c.getLogID(), true}); err != nil {
+			return nil, err
+		}
+	}
+	unlockChanges, err := c.enterQueue(ctx, changeQueue{c.getLogID(), false})
+	if err != nil {
+		unlockTrims()
+		return nil, err
 	}
 	return func() {
 		if request.Kind == topology.KindDeleteLog {
-			locks.Delete(c.getLogID())
+			c.GetClusterClient().changeLocks.Delete(changeQueue{c.getLogID(), false})
+			c.GetClusterClient().changeLocks.Delete(changeQueue{c.getLogID(), true})
 		}
-		<-lock
+		unlockChanges()
+		unlockTrims()
 	}, nil
+}
+
+// changeQueue is a key of Client.changeLocks.
+type changeQueue struct {
+	log        ids.LogID
+	isForTrims bool
+}
+
+func (c *Client) enterQueue(ctx context.Context, queue changeQueue) (unlock func(), err error) {
+	stored, _ := c.GetClusterClient().changeLocks.LoadOrStore(queue, make(chan struct{}, 1))
+	lock := stored.(chan struct{})
+	select {
+	case lock <- struct{}{}:
+		return func() { <-lock }, nil
+	case <-ctx.Done():
+		return nil, ErrQueued
+	}
 }

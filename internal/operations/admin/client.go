@@ -66,7 +66,7 @@ type Client struct {
 	// log is the ids.LogID to which logName has resolved. It changes at most once.
 	log atomic.Uint64
 
-	// changeLocks has a channel with capacity 1 for each ids.LogID. Only the root client uses it.
+	// changeLocks has a channel with capacity 1 for each changeQueue. Only the root client uses it.
 	changeLocks sync.Map
 
 	mutex sync.Mutex
