@@ -168,6 +168,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A change after an override of the witnesses' disks reused a lost epoch](bugs/bug-change-reuses-a-lost-epoch.md)
 - [`check` gave wrong advice for a slow primary disk, and for a connected standby](bugs/bug-check-gives-wrong-advice.md)
 - [`check` was OK while a standby's disk hung, or its lag was unknown](bugs/bug-check-misses-a-hung-disk.md)
+- [`check` was critical during routine changes, and passed a pattern whose log was down](bugs/bug-check-of-many-logs.md)
 - [One chunked upload took all memory for large bodies](bugs/bug-chunked-upload-takes-all-memory.md)
 - [The client's HTTP requests accepted any server of the cluster](bugs/bug-client-http-skips-server-name.md)
 - [A client kept the epoch of an abandoned site that it no longer reached](bugs/bug-client-keeps-abandoned-epoch.md)

@@ -44,6 +44,8 @@ type Status struct {
 	Halted bool `json:"halted,omitempty"`
 	// IsRecovering is true while the witnesses compare their records with the data nodes' or adopt those, which ends by itself.
 	IsRecovering bool `json:"recovering,omitempty"`
+	// MayLackLogs, in the status of ids.DefaultLog, is true while a node may have a log that the witnesses have lost.
+	MayLackLogs bool `json:"may_lack_logs,omitempty"`
 	// NeedsTrustDisks is true if TrustDisks would let this witness continue.
 	NeedsTrustDisks bool `json:"needs_trust_disks,omitempty"`
 	// WaitingFor says what blocks this witness or, on the leader, the appointment
@@ -68,6 +70,7 @@ func (c *Core) GetLogStatus(id ids.LogID) Status {
 		log := c.replica.Logs[id]
 		status.Epoch, status.Term = log.Configuration.Epoch, log.Configuration.Term
 		status.RecordedSavedOffset, status.Halted = log.RecordedSaved, c.isHeldByRecovery(id)
+		status.MayLackLogs = id == ids.DefaultLog && len(c.replica.listPossibleCreationHolders()) > 0
 	}
 	if c.group != nil && status.State != StateNotMember {
 		status.PrimaryUnreachable, status.IsRecovering = c.getUnreachableReason(id), c.isRecovering()

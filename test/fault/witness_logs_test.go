@@ -3,6 +3,7 @@ package fault
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
@@ -54,6 +55,14 @@ func TestEmptyWitnessesGetBackEveryLogAndBothThatHadOneName(t *testing.T) {
 	if result := c.Run("", "log", "create", "remote", "--replicas", "main=3"); result.Status == 0 {
 		t.Fatalf("the name of a log on stopped nodes was used again: %v", result)
 	}
+	// The pattern matches `running`, which is healthy, and `remote`, which no running process knows.
+	expectUnlistedLogs := func(pattern string) {
+		if result := c.Run("", "check", "--log", pattern); result.Status == 0 || !strings.Contains(result.Stdout, "the witnesses may lack logs") {
+			t.Fatalf("check --log %s: %v, expected a warning of unlisted logs", pattern, result)
+		}
+	}
+	expectUnlistedLogs("r*")
+	expectUnlistedLogs("rem*")
 
 	c.Must(c.Start("east"))
 	expected := map[string]string{

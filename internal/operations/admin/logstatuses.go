@@ -34,6 +34,8 @@ type LogStatuses struct {
 	Logs []*Status
 	// findings belong to no status in Logs.
 	findings findingList
+	// isComplete is true if Logs has every log that exists and matches the pattern.
+	isComplete bool
 }
 
 // GetLogStatuses returns the status of `default`, and those of the logs that match pattern. It sends each process two requests,
@@ -78,7 +80,16 @@ func (c *Client) GetLogStatuses(ctx context.Context, pattern string) (*Status, *
 		statuses.findings.add(SeverityWarning, "logs_unlisted", "epochlog log list",
 			"no witness has listed its logs, so some may be unchecked: %v", failures[endpoints[0].Name])
 	}
+	mayLackLogs := leader == nil || leader.report.MayLackLogs
+	// The report of all logs has the cause, as a finding of `default`.
+	if mayLackLogs && pattern != "*" && len(statuses.findings) == 0 {
+		statuses.findings.add(SeverityWarning, "logs_unlisted", "epochlog check",
+			"the witnesses may lack logs, so one that matches %q and is only on unreachable nodes would be unchecked", pattern)
+	}
 	c.addLogStatuses(statuses, cluster, processes, failures)
+	statuses.isComplete = !mayLackLogs && !slices.ContainsFunc(statuses.findings, func(finding Finding) bool {
+		return finding.Severity == SeverityCritical // A log without a record has no status.
+	})
 	return cluster, statuses, nil
 }
 

@@ -77,20 +77,36 @@ func (c *Client) CheckLog(ctx context.Context, options CheckOptions) (CheckRepor
 	if err != nil {
 		return CheckReport{}, err
 	}
-	return CheckStatus(status, options), nil
+	statuses := &LogStatuses{Logs: []*Status{status}}
+	if !c.isDefaultLog() {
+		statuses.recheckOutages(ctx, func() (*LogStatuses, error) {
+			later, err := c.GetStatus(ctx)
+			return &LogStatuses{Logs: []*Status{later}}, err
+		})
+	}
+	return CheckStatus(statuses.Logs[0], options), nil
 }
 
 // CheckLogs is CheckStatus for all logs that match pattern.
 func (c *Client) CheckLogs(ctx context.Context, pattern string, options CheckOptions) (CheckReport, error) {
 	cluster, statuses, err := c.GetLogStatuses(ctx, pattern)
+	isOnlyDefault := err == nil && statuses.hasOnlyDefault()
+	if err == nil && !isOnlyDefault {
+		statuses.recheckOutages(ctx, func() (*LogStatuses, error) {
+			_, later, err := c.GetLogStatuses(ctx, pattern)
+			return later, err
+		})
+	}
 	switch {
 	case err != nil:
 		return CheckReport{}, err
 	case len(statuses.Logs) == 0 && cluster.findRefusal() != nil:
 		return CheckReport{}, cluster.findRefusal()
+	case len(statuses.Logs) == 0 && len(statuses.findings) > 0:
+		return CheckReport{}, fmt.Errorf("no log that matches the pattern %q was found: %s", pattern, statuses.findings[0].Message)
 	case len(statuses.Logs) == 0:
 		return CheckReport{}, fmt.Errorf("no log matches the pattern %q", pattern)
-	case statuses.hasOnlyDefault():
+	case isOnlyDefault:
 		return CheckStatus(cluster, options), nil
 	}
 	return checkLogs(statuses, options), nil

@@ -70,7 +70,6 @@ func TestOneUnhealthyLogComesBeforeTheLogsOfADeadNode(t *testing.T) {
 	cluster.killProcesses("east-2", "witness-3")
 	cluster.processes["main-1"].Node.Primary.WriteBytesPerSecond = 0 // No hold nears a limit.
 	report := cluster.checkLogs()
-	require.Equal(t, "requests for the logs", requestCount.Load(), int64(len(cluster.processes)-2))
 	require.Equal(t, "severity", report.Severity, SeverityCritical)
 	require.Equal(t, "count of findings", len(report.Findings), 4)
 	expectContains(t, report.Summary, "log-0200: ")
@@ -80,8 +79,10 @@ func TestOneUnhealthyLogComesBeforeTheLogsOfADeadNode(t *testing.T) {
 
 	client := cluster.newClient()
 	client.ReplyTimeout = time.Minute
+	requestCount.Store(0)
 	status, err := client.GetOverview(t.Context())
 	require.NoError(t, err)
+	require.Equal(t, "requests for the logs", requestCount.Load(), int64(len(cluster.processes)-2))
 	overview := status.Overview
 	require.Equal(t, "first logs", []string{overview.Logs[0].Name, overview.Logs[1].Name}, []string{"log-0200", "log-0250"})
 	require.Equal(t, "counts", []int{overview.LogCount, overview.WritableCount, overview.CriticalCount}, []int{301, 300, 1})
