@@ -40,7 +40,7 @@ type fakeHost struct {
 	// records maps the name of each log that the process knows to its *topology.View.
 	records                      sync.Map
 	connectionCount, appendCount atomic.Int64
-	isRefusing                   atomic.Bool
+	isRefusing, lacksGrant       atomic.Bool
 }
 
 // fakeLink sends the frames of one link.
@@ -126,6 +126,9 @@ func (h *fakeHost) serveConfiguration(writer http.ResponseWriter, request *http.
 	}
 	reply, isKnown := records.Load(request.PathValue("name"))
 	switch {
+	case h.lacksGrant.Load():
+		writer.WriteHeader(http.StatusForbidden)
+		reply = errorReply{wire.CodeForbidden.String(), "no right"}
 	case isLinearizable && h.logs.lacksQuorum.Load():
 		writer.WriteHeader(http.StatusServiceUnavailable)
 		reply = errorReply{wire.CodeUnavailable.String(), "no quorum"}

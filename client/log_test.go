@@ -211,6 +211,21 @@ func TestWithoutAQuorumTheNewestLogOfTheNameIsUsed(t *testing.T) {
 	require.Equal(t, "whether the name is called unknown", errors.Is(err, ErrUnknownLog), false)
 }
 
+func TestWithoutAQuorumOneStaleNodeDoesNotForbidALog(t *testing.T) {
+	f := newFakeLogs(t)
+	f.lacksQuorum.Store(true)
+	f.hosts[0].lacksGrant.Store(true)
+	c := f.newClient(len(f.hosts))
+	isFinal, err := c.cluster.lookUpLog(c.cluster.openLog("orders"))
+	if isFinal || errors.Is(err, ErrForbidden) {
+		t.Errorf("the lookup returned isFinal = %t and %v, expected a retry", isFinal, err)
+	}
+	for _, h := range f.hosts {
+		h.lacksGrant.Store(true)
+	}
+	expectRefused(t, c.Log("orders"), ErrForbidden)
+}
+
 func TestHandleFollowsAMoveToUnknownNodesWithoutTheWitnesses(t *testing.T) {
 	f := newFakeLogs(t)
 	f.commit(f.newRecord("orders", 1, 1, 0, 1))

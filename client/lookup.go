@@ -12,7 +12,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/network/transport"
-	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -254,7 +253,7 @@ func (s *logSearch) applyAnswer(answer logAnswer) {
 	}
 	if isRejection(answer.err) && errors.Is(answer.err, ErrForbidden) {
 		s.forbiddenCount, s.refusal = s.forbiddenCount+1, s.rejection
-	} else if session.HasCode(answer.err, wire.CodeNoReplica) {
+	} else if errors.Is(answer.err, ErrUnknownLog) {
 		s.absenceCount++
 	}
 }
