@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	fetchTimeout = 10 * time.Second
+	fetchTimeout      = 10 * time.Second
+	linearizableQuery = "?linearizable=true"
 	// maxConfigurationBytes exceeds a configuration at all of topology's limits.
 	maxConfigurationBytes = 4 << 20
 )
@@ -23,12 +24,16 @@ const (
 // fetchLog returns the record that server has for the name of log, which may be that of another ID. The error
 // matches ErrUnknownLog if it has none, which holds for the cluster only if isLinearizable.
 func (c *cluster) fetchLog(ctx context.Context, log *boundLog, server Endpoint, isLinearizable bool) (*topology.View, error) {
+	if isLinearizable {
+		return c.fetchLogWithQuery(ctx, log, server, linearizableQuery)
+	}
+	return c.fetchLogWithQuery(ctx, log, server, "")
+}
+
+func (c *cluster) fetchLogWithQuery(ctx context.Context, log *boundLog, server Endpoint, query string) (*topology.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	url := "https://" + server.Address + log.getPath("configuration")
-	if isLinearizable {
-		url += "?linearizable=true"
-	}
+	url := "https://" + server.Address + log.getPath("configuration") + query
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -52,7 +57,7 @@ func (c *cluster) fetchLog(ctx context.Context, log *boundLog, server Endpoint, 
 	if response.StatusCode != http.StatusOK {
 		reply := errorReply{Message: "status " + response.Status}
 		_ = json.Unmarshal(body, &reply) // The status remains as the message.
-		if reply.Code == wire.CodeNoReplica.String() && !isLinearizable {
+		if reply.Code == wire.CodeNoReplica.String() && query != linearizableQuery {
 			return nil, wire.NewError(wire.CodeUnknownLog, "%s", reply.Message)
 		}
 		return nil, reply.convertToError(response.StatusCode)

@@ -148,6 +148,8 @@ func (c *cluster) lookUpLog(log *boundLog) (isFinal bool, err error) {
 	}
 	search.awaitAnswers(lookupTimeout, func() bool { return search.newest != nil && search.hasOnlySilentServers() })
 	switch {
+	case search.newest != nil && !search.isConfirmed && search.isNewestDeleted(view.Witnesses):
+		return false, errors.New("the last log of that name was deleted, and only a quorum of witnesses can say whether it has a successor")
 	case search.newest != nil:
 		log.LearnConfiguration(time.Now(), search.newest)
 		return false, nil
@@ -155,7 +157,7 @@ func (c *cluster) lookUpLog(log *boundLog) (isFinal bool, err error) {
 		return true, wire.NewError(wire.CodeUnknownLog, "the cluster has no log named %q; `epochlog log list` shows its logs", log.GetLogName())
 	case errors.Is(search.witnessErr, ErrForbidden):
 		return true, search.witnessErr
-	case search.forbiddenCount > search.absenceCount: // No witness has a quorum, and a node that is behind may lack a grant.
+	case search.forbiddenCount > len(search.lackingServers): // No witness has a quorum, and a node that is behind may lack a grant.
 		return true, search.refusal
 	case 2*search.rejectionCount > search.requestCount:
 		return true, search.rejection
@@ -179,9 +181,11 @@ type logSearch struct {
 
 	requestCount, rejectionCount int
 	rejection, witnessErr        error
-	// forbiddenCount servers have refused the certificate, the last with refusal. absenceCount have accepted it, and lack the log.
-	forbiddenCount, absenceCount int
-	refusal                      error
+	// forbiddenCount servers have refused the certificate, the last with refusal.
+	forbiddenCount int
+	refusal        error
+	// lackingServers have answered that they have no log of that name.
+	lackingServers []Endpoint
 }
 
 type logAnswer struct {
@@ -236,6 +240,19 @@ func (s *logSearch) awaitAnswers(timeout time.Duration, isComplete func() bool) 
 	}
 }
 
+// isNewestDeleted reports whether a witness that lacks the name knows that newest was deleted. It may instead have missed the creation.
+func (s *logSearch) isNewestDeleted(witnesses []Endpoint) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	return slices.ContainsFunc(s.lackingServers, func(server Endpoint) bool {
+		if !slices.Contains(witnesses, server) {
+			return false
+		}
+		_, err := s.cluster.fetchLogWithQuery(ctx, s.log, server, fmt.Sprintf("?log_id=%d", s.newest.Log))
+		return errors.Is(err, ErrLogDeleted)
+	})
+}
+
 func (s *logSearch) applyAnswer(answer logAnswer) {
 	delete(s.pending, getSuspectKey(answer.server, answer.isLinearizable))
 	switch found := answer.configuration; {
@@ -254,6 +271,6 @@ func (s *logSearch) applyAnswer(answer logAnswer) {
 	if isRejection(answer.err) && errors.Is(answer.err, ErrForbidden) {
 		s.forbiddenCount, s.refusal = s.forbiddenCount+1, s.rejection
 	} else if errors.Is(answer.err, ErrUnknownLog) {
-		s.absenceCount++
+		s.lackingServers = append(s.lackingServers, answer.server)
 	}
 }

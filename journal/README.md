@@ -199,6 +199,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Damage to unsaved log disqualified the only log with every saved record](bugs/bug-damaged-log-is-skipped-whole.md)
 - [The primary understated a standby's lag by the delay of its acknowledgement](bugs/bug-delayed-ack-hides-lag.md)
 - [A log acknowledged appends after its deletion had returned](bugs/bug-deleted-log-acknowledges.md)
+- [Three faults in finding a log while the witnesses had no quorum](bugs/bug-lookups-without-a-quorum.md)
 - [A repeated deletion destroyed records that were saved after the restore](bugs/bug-repeated-deletion-destroys-saved-records.md)
 - [A second rollback of the witnesses reused the survey and the override of the first](bugs/bug-second-rollback-reuses-the-first-survey.md)
 - [A snapshot above one frame admitted no witness](bugs/bug-snapshot-exceeds-a-frame.md)

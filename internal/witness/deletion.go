@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -39,6 +40,14 @@ func (s *state) checkPendingDeletion(deleted *deletedLog) error {
 	return &pendingDeletionError{outcome: ErrUnavailable, message: fmt.Sprintf(
 		"the deletion of log %s is committed, but none of %s has confirmed it, so they may still acknowledge appends; "+
 			"start or reconnect one of them, or remove them all from the cluster", deleted.Name, strings.Join(unaware, ", "))}
+}
+
+// HasDeleted reports whether this witness, which may have no quorum, knows that log was deleted and takes no append.
+func (s *Server) HasDeleted(log ids.LogID) bool {
+	return queryCore(s, func() bool {
+		current := s.core.replica
+		return current != nil && current.deleted[log] != nil && current.checkPendingDeletion(current.deleted[log]) == nil
+	})
 }
 
 // waitForDeletion returns the error of checkPendingDeletion if ctx ends first.

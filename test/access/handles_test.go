@@ -1,15 +1,20 @@
 package access_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
 )
@@ -114,4 +119,32 @@ func TestHandlesBindCloneAndCloseWhileTheWitnessesRestart(t *testing.T) {
 	if extraCount := int64(bounds.SavedOffset) - 1 - savedCount.Load(); extraCount < 0 || extraCount > unknownCount.Load() {
 		t.Errorf("the log ends at %d after %d saved and %d unknown appends", bounds.SavedOffset, savedCount.Load(), unknownCount.Load())
 	}
+}
+
+func TestOneWitnessKeepsANewHandleFromADeletedLog(t *testing.T) {
+	cluster := startCluster(t)
+	status := cluster.ForLog("lab-a").AwaitHealthy()
+	commitSet := status.Configuration.ListCommitSetNames()
+	isInCommitSet := func(name string) bool { return slices.Contains(commitSet, name) }
+	staleNames := slices.DeleteFunc([]string{"main-1", "main-2", "main-3"}, isInCommitSet)
+	cluster.Must(cluster.AddPartition(linkemulator.Partition{From: staleNames}))
+	cluster.DeleteLogs("lab-a")
+	operator, pinnedPath := openAdmin(t, cluster), fmt.Sprintf("/v1/logs/lab-a/configuration?log_id=%d", status.LogID)
+	require.WaitUntil(t, clustertest.Timeout, "witness-3 knows of the deletion", func() bool {
+		code, _ := operator.sendRequest(http.MethodGet, "witness-3", pinnedPath)
+		return code == http.StatusGone
+	})
+	cluster.Must(cluster.Kill("witness-1", "witness-2"))
+
+	shared := cluster.NewClient()
+	handle := shared.Log("lab-a")
+	require.WaitUntil(t, clustertest.Timeout, "a lookup has found the deleted log", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := handle.GetLogID(ctx)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		return strings.Contains(err.Error(), "was deleted")
+	})
+	_, err := shared.Log("pharmacy").GetLogID(cluster.NewContext())
+	require.NoError(t, err)
 }

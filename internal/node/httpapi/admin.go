@@ -25,6 +25,8 @@ type clusterMember interface {
 type logSource interface {
 	// findConfiguration returns nil if the process lacks the log, which is an error only if isLinearizable.
 	findConfiguration(ctx context.Context, selector logSelector, isLinearizable bool) (*topology.View, error)
+	// hasDeleted reports whether the process knows that the log was deleted.
+	hasDeleted(ids.LogID) bool
 	// describeSelf and describeLogs fill in the parts of a report that depend on the kind of process.
 	describeSelf(context.Context, logSelector, *admin.ProcessStatus)
 	describeLogs(context.Context, logsRequest, *admin.ProcessLogs)
@@ -177,6 +179,8 @@ func (a *clusterAPI) handleGetConfiguration(selector logSelector, writer http.Re
 		return writeJSON(writer, filterConfiguration(request, configuration))
 	case selector.isDefault():
 		return wire.NewError(wire.CodeUnavailable, "%s knows no configuration yet", a.name)
+	case selector.id != nil && a.logs.hasDeleted(*selector.id):
+		return wire.NewError(wire.CodeLogDeleted, "the log %q with ID %d was deleted", selector.name, *selector.id)
 	default:
 		return wire.NewError(wire.CodeNoReplica, "%s has no record of the log %q; a witness with linearizable=true knows whether it exists", a.name, selector.name)
 	}

@@ -26,6 +26,7 @@ type Witness interface {
 	GetLogHistory(ids.LogID) []topology.HistoryEntry
 	PlanLog(*topology.Configuration) placement.Step
 	FindLog(name string) *topology.View
+	HasDeleted(ids.LogID) bool
 	FindLogByID(ids.LogID) *topology.View
 	GetConfiguration() *topology.View
 	ReadLog(ctx context.Context, name string) (*topology.View, error)

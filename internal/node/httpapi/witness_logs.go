@@ -48,6 +48,8 @@ func (a *witnessAdminAPI) findAppliedLog(selector logSelector) *topology.View {
 	return nil
 }
 
+func (a *witnessAdminAPI) hasDeleted(log ids.LogID) bool { return a.server.HasDeleted(log) }
+
 // resolveLog returns the configuration of the log, or says why there is none. For `default` it is nil while the disk is empty.
 func (a *witnessAdminAPI) resolveLog(ctx context.Context, selector logSelector) (*topology.View, error) {
 	if configuration := a.findAppliedLog(selector); configuration != nil || selector.isDefault() {
