@@ -41,3 +41,14 @@ and the choice of the newest record when the stale one arrives last.
 - The first design made the override for the other logs a second adoption of `default`. Two adoptions in a row hide a lost epoch, so `KindAbandonEpochs` is an ordinary change, which skips.
 - Blocking the removal of a node for as long as epochs may be lost was a deadlock: that state ends only when the silent node is removed. Only a halted log blocks it.
 - A remembered removal of a log that the witnesses do not know seemed to prove a loss. It does not, since they forget old deletions. It counts only once a loss is known.
+
+## Independent check
+
+An independent model tester read these rules and tried them, and found [three](bugs/bug-repeated-deletion-destroys-saved-records.md) [ways](bugs/bug-second-rollback-reuses-the-first-survey.md)
+[to lose records](bugs/bug-override-appoints-without-a-plan.md). What it left as it is:
+
+- The README's limit on a log of one silent node holds only together with the choice that one dead node stops no creation. Waiting for every node would remove it.
+  The entry now says so. With two silent nodes creation must wait, since they could have a whole log with a synchronous standby.
+- A primary that was restored from an old image counts as proof that no lost epoch saved a record. That is what `--trust-disks` asks the operator to rule out.
+- Clocks decide which of two logs keeps a name. A wrong clock renames the live one, and loses no record.
+- The confirmed deletion of a log that is renamed between its plan and its commit reports that it is done, and the renamed log remains.

@@ -10,13 +10,34 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 )
 
+// An overloaded host pauses for tickPauseFactor times the length of a tick. Fewer than minOverloadReplicas are slow only if the process was.
+const (
+	minOverloadReplicas = 512
+	tickPauseFactor     = 8
+	maxTickPause        = 250 * time.Millisecond
+)
+
+// getTickPause returns for how long no tick follows one that took duration. Otherwise thousands of replicas that
+// wait for a message, as after a cold start, would leave no time to handle it. See journal/bugs/bug-ticks-pile-up.md.
+func getTickPause(replicaCount int, duration time.Duration) time.Duration {
+	if replicaCount < minOverloadReplicas || duration <= replication.TickInterval {
+		return 0
+	}
+	return min(tickPauseFactor*duration, maxTickPause)
+}
+
 // startTicker starts the one timer of all replicas.
 func (h *Host) startTicker() {
 	// At most one tick is queued. Otherwise ticks that take longer than their interval make each round longer than the last.
 	var isQueued atomic.Bool
 	runTick := func(now time.Time) {
-		isQueued.Store(false)
-		h.tickReplicas(now)
+		startedAt := time.Now()
+		replicaCount := h.tickReplicas(now)
+		if pause := getTickPause(replicaCount, time.Since(startedAt)); pause > 0 {
+			time.AfterFunc(pause, func() { isQueued.Store(false) })
+		} else {
+			isQueued.Store(false)
+		}
 	}
 	h.ticker = time.AfterFunc(time.Hour, func() {
 		if h.lifetime.Err() != nil {
@@ -32,7 +53,7 @@ func (h *Host) startTicker() {
 	h.ticker.Reset(0)
 }
 
-func (h *Host) tickReplicas(now time.Time) {
+func (h *Host) tickReplicas(now time.Time) (replicaCount int) {
 	h.nextTickAt = now.Add(time.Hour)
 	h.hostCore.Tick(now)
 	h.advanceTicker(now, now.Add(h.hostCore.GetTickInterval()))
@@ -50,6 +71,7 @@ func (h *Host) tickReplicas(now time.Time) {
 	if len(h.timers) > 0 {
 		h.advanceTicker(now, h.timers[0].nextTickAt)
 	}
+	return len(due)
 }
 
 // scheduleTick keeps the phase of the ticks that an idle replica skips, so a record

@@ -12,4 +12,8 @@ Once a scan takes over 10 ms, such a round queues more ticks than it ran.
 **Fix.** At most one tick is queued, and a further expiry only wakes the committer. On the same data and cores, with less other load, all logs were writable 75 s after a cold start,
 and 25 s after the same kill (one run).
 
-**Test.** `node.TestLongRoundQueuesOneTick`.
+**Slow ticks.** With the primaries on two nodes, one tick still followed the other at once, and a cold start had made 1,478 of the 3,400 logs writable after 180 s.
+Now a tick of 512 replicas or more that outlasts its interval is followed by a pause of eight times its length, at most 250 ms. All logs were then writable after 88 s,
+with 2,633 primaries on one node. Each figure is one run on a busy host, and no other factor was tried. A primary that waits for its standbys still costs a tick every 10 ms.
+
+**Tests.** `node.TestLongRoundQueuesOneTick`, `node.TestOnlyASlowTickOfManyReplicasPausesTheNext`.
