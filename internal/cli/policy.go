@@ -96,6 +96,8 @@ failure_timeout belongs to the cluster. New logs start with the settings of the 
   history_age         keep log for this long
   history_until_trim  keep log until 'trim' (true); each history key replaces the others
   max_hold_bytes      most log to hold for one standby (0: until a disk would fill)
+  max_write_rate      bytes a second above which writers are slowed, and then refused (0: no limit)
+  max_bytes           size of the history window above which appends are refused (0: no limit)
   max_record_bytes    largest record
   segment_bytes       size of a log file, the unit of release
   wan_compression     compress WAL, and the log that goes to other sites (true or false)

@@ -62,6 +62,8 @@ type policyTable struct {
 	SyncTimeout      duration  `toml:"sync_timeout"`
 	FailureTimeout   duration  `toml:"failure_timeout"`
 	MaxHoldBytes     largeSize `toml:"max_hold_bytes"`
+	MaxWriteRate     largeSize `toml:"max_write_rate"`
+	MaxBytes         largeSize `toml:"max_bytes"`
 	MaxRecordBytes   size      `toml:"max_record_bytes"`
 	SegmentBytes     size      `toml:"segment_bytes"`
 	WANCompression   bool      `toml:"wan_compression"`
@@ -155,6 +157,7 @@ func (p *policyTable) buildPolicy() topology.Policy {
 	policy := topology.NewPolicy(topology.HistoryWindow{Bytes: p.HistoryBytes.value, Age: p.HistoryAge.value, UntilTrim: p.HistoryUntilTrim})
 	policy.SyncStandbys, policy.SyncTimeout = p.SyncStandbys, p.SyncTimeout.value
 	policy.MaxHoldBytes, policy.MaxRecordBytes, policy.SegmentBytes = p.MaxHoldBytes.value, p.MaxRecordBytes.value, p.SegmentBytes.value
+	policy.MaxWriteRate, policy.MaxBytes = p.MaxWriteRate.value, p.MaxBytes.value
 	policy.WANCompression, policy.SiteRelay, policy.ForbidsAutomaticRelay = p.WANCompression, p.SiteRelay, !p.AutomaticRelay
 	return policy
 }

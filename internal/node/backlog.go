@@ -14,6 +14,7 @@ const logStallTimeout = 200 * time.Millisecond
 //
 // An append that is on the local disk needs no buffer, so a stalled log returns its bytes to Host.unsaved. The stalled
 // logs instead share a second maxUnsavedBytes equally, and an append beyond its log's share is refused without waiting.
+// A log whose appends wait for its max_write_rate counts as stalled.
 // See journal/bugs/bug-stalled-log-blocks-the-host.md.
 type backlog struct {
 	// chargedBytes is the part of totalBytes that is taken from Host.unsaved.
@@ -51,7 +52,8 @@ func (r *Replica) updateBacklog(now time.Time, results []replication.Result) {
 		}
 	}
 	// A host's only log delays no other, so its writers may wait for the budget.
-	isStalled := b.totalBytes > 0 && now.Sub(b.progressAt) >= logStallTimeout && len(h.ListReplicas()) > 1
+	throttledBytes := r.core.GetThrottledBytes()
+	isStalled := b.totalBytes > 0 && (now.Sub(b.progressAt) >= logStallTimeout || throttledBytes > 0) && len(h.ListReplicas()) > 1
 	if isStalled && !b.isStalled {
 		h.stalledCount++
 	} else if !isStalled && b.isStalled {
@@ -60,6 +62,7 @@ func (r *Replica) updateBacklog(now time.Time, results []replication.Result) {
 	b.isStalled = isStalled
 	keptBytes := min(b.chargedBytes, b.totalBytes)
 	if isStalled && keptBytes > 0 {
+		keptBytes = min(keptBytes, b.totalBytes-throttledBytes)
 		if state := r.disk.Log.GetState(); state.Durable == state.End {
 			keptBytes = 0
 		}

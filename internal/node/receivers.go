@@ -242,7 +242,7 @@ func (r *Replica) StartWALAppend(message wire.Append, records [][]byte, done fun
 		buffers.Put(body)
 		return refusal
 	}
-	request.LogKind = topology.LogKindPostgres
+	request.LogKind, request.HasFlowControl = topology.LogKindPostgres, true
 	h.postEvents(event{target: r, request: request, body: body})
 	return nil
 }

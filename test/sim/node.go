@@ -35,6 +35,8 @@ type nodeShell struct {
 	sinceTick        time.Duration
 	nodeObservation
 	chargeObservation
+	// unansweredCount is the number of submitted appends that have no result yet.
+	unansweredCount int
 }
 
 // openNode starts a replica.

@@ -45,6 +45,7 @@ type parameters struct {
 
 	writerCount, readerCount     int
 	appendInterval, readInterval time.Duration
+	minRecordBytes               int
 	maxRecordBytes               int
 	conditionalRate, cancelRate  float64
 	// The load of each log alternates between busyDuration and a pause of idleDuration, unless that is 0.

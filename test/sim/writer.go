@@ -208,7 +208,7 @@ func (w *writer) submitCall(isConditional bool) *call {
 }
 
 func (s *simulation) drawRecord(callIndex int) []byte {
-	data := make([]byte, callIndexBytes+s.random.IntN(s.maxRecordBytes))
+	data := make([]byte, callIndexBytes+s.minRecordBytes+s.random.IntN(s.maxRecordBytes))
 	binary.LittleEndian.PutUint32(data, uint32(callIndex))
 	for rest, filler := data[callIndexBytes:], s.random.Uint64(); len(rest) >= 8; rest, filler = rest[8:], filler*31+7 {
 		binary.LittleEndian.PutUint64(rest, filler)
@@ -260,6 +260,7 @@ func (c *nodeSession) serveAppend(n *nodeShell, appended wire.Append) {
 	if refusal != nil {
 		n.sim.fail(checkAppends, "the producer sent a malformed append: %v", refusal)
 	}
+	n.unansweredCount++
 	n.core.Submit(n.readClock(), &request)
 }
 
@@ -279,6 +280,7 @@ func (a *nodeAppend) resolve(result wire.AppendResult) {
 		n.sim.fail(checkAppends, "%s resolved sequence %d twice", n.boot, result.Sequence)
 	}
 	a.isResolved = true
+	n.unansweredCount--
 	switch {
 	case result.Code == wire.CodeConflict && result.Offset == a.expectedOffset:
 		n.sim.fail(checkLinearizable, "%s reports a conflict at the expected offset, %d", n.boot, result.Offset)

@@ -56,6 +56,10 @@ var nodeGauges = newGaugeGroup(nil, []gauge[*wire.NodeStatus]{
 var primaryGauges = newGaugeGroup(nil, []gauge[*wire.PrimaryStatus]{
 	{"primary_writable", "1 if the primary accepts appends.",
 		func(s *wire.PrimaryStatus) float64 { return convertBool(s.Writable) }},
+	{"primary_at_max_bytes", "1 if the primary refuses appends because of max_bytes.",
+		func(s *wire.PrimaryStatus) float64 { return convertBool(s.IsAtMaxBytes) }},
+	{"primary_at_max_write_rate", "1 if max_write_rate has delayed or refused an append in the last 10 s.",
+		func(s *wire.PrimaryStatus) float64 { return convertBool(s.IsAtMaxWriteRate) }},
 	{"primary_write_bytes_per_second", "Recent growth of the log.",
 		func(s *wire.PrimaryStatus) float64 { return float64(s.WriteBytesPerSecond) }},
 	{"history_unavailable_bytes", "Log that a history window covers, and that only an unreachable holder can have.",

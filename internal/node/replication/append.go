@@ -16,7 +16,9 @@ type Request struct {
 	// LogKind is the kind of log that the writer declared, if any.
 	LogKind topology.LogKind
 	// MayKeepPayload lets Submit take the payload's memory instead of copying it.
-	MayKeepPayload     bool
+	MayKeepPayload bool
+	// HasFlowControl marks a writer that bounds its unanswered appends and cannot retry one. max_write_rate only delays it.
+	HasFlowControl     bool
 	caller             Caller
 	recordCount        int
 	largestRecordBytes int
@@ -44,6 +46,15 @@ func NewRequest(message wire.Append, caller Caller) (Request, *wire.Error) {
 	return Request{Append: message, caller: caller, recordCount: recordCount, largestRecordBytes: largestRecordBytes}, nil
 }
 
+// retainPayload returns a copy of the request that stays valid after Submit has returned.
+func (r *Request) retainPayload() Request {
+	retained := *r
+	if !r.MayKeepPayload {
+		retained.Payload, retained.MayKeepPayload = slices.Clone(r.Payload), true
+	}
+	return retained
+}
+
 // NewPayloadSizeError is the refusal of an append above record.MaxPayloadBytes.
 func NewPayloadSizeError(payloadBytes int) *wire.Error {
 	return wire.NewError(wire.CodeTooLarge, "append of %d bytes exceeds the limit of %d bytes for one atomic append",
@@ -64,14 +75,12 @@ func (n *Node) Submit(now time.Time, request *Request) (isPayloadKept bool) {
 		n.refuseAppend(request, n.newNotPrimaryError())
 	case int64(request.largestRecordBytes) > n.getPolicy().MaxRecordBytes && !p.mayBeDuplicate(request):
 		n.refuseOversizedAppend(request)
+	case p.maySequence && p.limiter.bytesPerSecond > 0:
+		isPayloadKept = p.throttleAppend(now, request)
 	case p.maySequence:
 		p.sequenceAppend(now, request)
 	case now.Sub(p.blockedSince) < maxDeferral:
-		deferred := *request
-		if isPayloadKept = request.MayKeepPayload; !isPayloadKept {
-			deferred.Payload = slices.Clone(request.Payload)
-		}
-		p.deferred = append(p.deferred, deferred)
+		p.deferred, isPayloadKept = append(p.deferred, request.retainPayload()), request.MayKeepPayload
 	default:
 		n.refuseAppend(request, p.refusal)
 	}
@@ -82,6 +91,8 @@ func (n *Node) Submit(now time.Time, request *Request) (isPayloadKept bool) {
 func (n *Node) RefuseExcess(request *Request, refusal *wire.Error) {
 	if n.primary != nil && n.primary.refusal != nil {
 		refusal = n.primary.refusal
+	} else if n.GetThrottledBytes() > 0 {
+		refusal = n.primary.limiter.newRefusal()
 	}
 	n.refuseAppend(request, refusal)
 }
@@ -127,6 +138,11 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 			p.refuseWhenConfirmed(now, request, refusal)
 			return
 		}
+		if refusal := p.checkMaxBytes(now); refusal != nil && !isExemptFromQuotas(request) {
+			p.node.refuseAppend(request, refusal)
+			return
+		}
+		p.limiter.charge(len(request.Payload))
 		if p.sequencer.isBatchEmpty() {
 			p.node.requestFlush()
 		}

@@ -36,6 +36,7 @@ type refusalState struct {
 	hasSentMarker bool
 	// deferred holds the appends that wait for the block to end.
 	deferred []Request
+	limiter  rateLimiter
 }
 
 // updateRefusal decides whether appends can be sequenced, and settles the
@@ -62,6 +63,7 @@ func (p *primary) updateRefusal(now time.Time) {
 	case p.refusal != nil && now.Sub(p.blockedSince) >= maxDeferral:
 		p.refuseDeferred(p.refusal)
 	}
+	p.advanceThrottled(now)
 	if p.maySequence {
 		deferred := p.deferred
 		p.deferred = nil

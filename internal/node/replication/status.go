@@ -80,6 +80,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 	} else if !status.SavedKnown {
 		status.Reason = fmt.Sprintf("the start of term %d is not saved yet", p.term)
 	}
+	p.describeQuotas(now, status)
 	status.Standbys = slices.Grow(status.Standbys, len(p.standbys))
 	for _, s := range p.standbys {
 		staleness := s.ack.Staleness

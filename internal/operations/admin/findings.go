@@ -57,6 +57,7 @@ func sortFindings(findings []Finding) []Finding {
 func diagnoseStatus(status *Status) []Finding {
 	findings := findingList{}
 	findings.diagnoseWrites(status)
+	findings.diagnoseWriteRate(status)
 	findings = append(findings, diagnoseDatabase(status)...)
 	findings.diagnoseWitnesses(status)
 	findings.diagnoseIntents(status)
@@ -80,6 +81,8 @@ func (l *findingList) diagnoseWrites(status *Status) {
 		l.diagnoseFailover(status)
 	case status.primary.HasConflict:
 		l.add(SeverityCritical, "not_writable", "", "writes wait for the primary %s: %s", status.Primary, status.Reason)
+	case status.isAtMaxBytes():
+		l.add(SeverityCritical, "max_bytes", "epochlog policy set max_bytes SIZE", "appends are refused: %s", status.Reason)
 	case status.primary.FreeBytes <= 0:
 		l.addDiskFull(status, status.primary, "writes wait for free space on the primary "+status.Primary)
 	case isPrimaryIsolated(status) && hasRecentStandby(status):

@@ -255,6 +255,9 @@ func (p planner) describePolicy() {
 	if next.MaxHoldBytes > 0 && (previous.MaxHoldBytes == 0 || next.MaxHoldBytes < previous.MaxHoldBytes) {
 		p.addRisk("a standby that falls more than %s behind needs a resync", units.FormatBytes(next.MaxHoldBytes))
 	}
+	if next.MaxBytes > 0 && next.MaxBytes != previous.MaxBytes {
+		p.addNote("appends are refused while the history window has more than %s", units.FormatBytes(next.MaxBytes))
+	}
 	if !next.History.Includes(previous.History) {
 		p.addRisk("records outside the new history window are deleted")
 		if p.status.primary != nil && next.History.Bytes > 0 {

@@ -217,6 +217,8 @@ func assessWrites(status *Status) Progress {
 	switch {
 	case leader != nil && leader.report.IsRecovering:
 		return newPending("the witnesses to adopt the records of the data nodes")
+	case status.isAtMaxBytes() && status.SavedOffset != nil:
+		return newDone("%s is the primary of term %d, but %s", status.Primary, status.Term, status.Reason)
 	case !status.Writable:
 		return newPending("the primary to accept writes: %s", status.Reason)
 	case leader != nil && leader.report.Halted:

@@ -14,6 +14,9 @@ type Policy struct {
 	// MaxHoldBytes, if positive, bounds the log held for one member.
 	MaxHoldBytes   int64 `json:"max_hold_bytes,omitempty"`
 	MaxRecordBytes int64 `json:"max_record_bytes"`
+	// MaxWriteRate, in bytes a second, and MaxBytes, the size of History, limit the log's writers if they are positive.
+	MaxWriteRate int64 `json:"max_write_rate,omitempty"`
+	MaxBytes     int64 `json:"max_bytes,omitempty"`
 	// SegmentBytes is the size after which the primary starts a new segment.
 	SegmentBytes int64 `json:"segment_bytes"`
 	// WANCompression compresses the saved log that the primary sends to other

@@ -17,7 +17,7 @@ const failureTimeoutKey = "failure_timeout"
 var PolicyKeys = []string{
 	"sync_standbys", "sync_timeout", failureTimeoutKey, "history_bytes", "history_age",
 	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay",
-	"archive_url", "archive_interval", "archive_age", "archive_on_full", "automatic_relay",
+	"archive_url", "archive_interval", "archive_age", "archive_on_full", "automatic_relay", "max_write_rate", "max_bytes",
 }
 
 // Validate checks that every setting is within its range.
@@ -29,6 +29,7 @@ func (p Policy) Validate() error {
 		checkRange("max_record_bytes", units.Bytes(p.MaxRecordBytes), 1, record.MaxRecordBytes),
 		checkRange("segment_bytes", units.Bytes(p.SegmentBytes), 1<<10, 1<<30),
 		p.Archive.validate(),
+		p.validateQuotas(),
 	} {
 		if err != nil {
 			return err
@@ -158,6 +159,10 @@ func (p *Policy) setValue(key, value string) (err error) {
 		}
 	case "max_hold_bytes":
 		p.MaxHoldBytes, err = units.ParseLargeBytes(value)
+	case "max_write_rate":
+		p.MaxWriteRate, err = units.ParseLargeBytes(strings.TrimSuffix(value, "/s"))
+	case "max_bytes":
+		p.MaxBytes, err = units.ParseLargeBytes(value)
 	case "max_record_bytes":
 		p.MaxRecordBytes, err = units.ParseBytes(value)
 	case "segment_bytes":
@@ -195,6 +200,8 @@ func (c *View) FormatPolicyValue(key string) string {
 		"sync_timeout":     units.Duration(p.SyncTimeout).String(),
 		failureTimeoutKey:  units.Duration(c.FailureTimeout).String(),
 		"max_hold_bytes":   units.LargeBytes(p.MaxHoldBytes).String(),
+		"max_write_rate":   units.LargeBytes(p.MaxWriteRate).String(),
+		"max_bytes":        units.LargeBytes(p.MaxBytes).String(),
 		"max_record_bytes": units.Bytes(p.MaxRecordBytes).String(),
 		"segment_bytes":    units.Bytes(p.SegmentBytes).String(),
 		"wan_compression":  strconv.FormatBool(p.WANCompression),

@@ -96,6 +96,9 @@ type PrimaryStatus struct {
 	HandoverBytes int64 `json:"handover_bytes,omitempty"`
 	// RefusedOffsetCount is the number of appends that this term has refused because their bare offset may have been reused.
 	RefusedOffsetCount int `json:"refused_offset_count,omitempty"`
+	// IsAtMaxBytes is true if max_bytes is the Reason. IsAtMaxWriteRate is true if max_write_rate has lately delayed or refused an append.
+	IsAtMaxBytes     bool `json:"at_max_bytes,omitempty"`
+	IsAtMaxWriteRate bool `json:"at_max_write_rate,omitempty"`
 	// Bottleneck is nil if nothing was written lately.
 	Bottleneck *Bottleneck `json:"bottleneck,omitempty"`
 }
