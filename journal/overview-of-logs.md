@@ -33,6 +33,8 @@ Figures, on three cores of a host with a load average over 200, so the wall time
 The target of 500 ms for 3,000 logs is not shown. Each reply is decoded on a goroutine of its own, so more cores should help.
 If they do not suffice, drop the short record from detailed replies, and ask only the leader among the witnesses.
 
+One round made `check` critical during routine changes, so it now [asks again](bugs/bug-check-of-many-logs.md).
+
 ## Metrics
 
 A `log` label on the released series would break rules such as `max by (job) (epochlog_term)`, and give 3,000 logs about 60 series on each
