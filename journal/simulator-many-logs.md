@@ -66,3 +66,10 @@ These failures were the simulator's own:
 | The operator hands over a retiring replica's window | On the planner's own condition, for which it prints that command. |
 
 The random runs had no flipped bit in a shared file, and now have two faults for that. One in the journal counts against the log of that page alone, and one in the metadata against none.
+A reader of the metadata that stops at the first damaged copy fails the check of epochs within a few seeds.
+
+Of 2,600 further seeds, 2 failed:
+
+- The witnesses rightly asked for `--trust-disks` beside a log that had lost a page of the journal, but the simulated operator forgot that damage once the ring had overwritten the page. That is corrected.
+- Open: a node was added again with old log, lost power before it had attached, and was removed after a new window had come to cover that log. The cluster never knew of that copy, and records no loss.
+  The check demands one at a removal, although it exempts an unreported copy that a fault destroys.

@@ -10,4 +10,6 @@ with a warning, and refused each log with one until it was excluded. The first c
 **Fix.** A log of which the chosen cluster has no segment comes from the latest ancestor that has it, unless either has deleted it. The store cannot tell such a log from one that the first
 restore excluded, or that the ancestor created later, so those come back too, with a warning. A surplus log can be deleted, and a missing one cannot be added.
 
+A restored cluster of 201 logs that was killed as soon as it had archived one new record had no segment of 20. With the fix, all 201 were read back whole.
+
 **Test.** `archive.TestSecondRestoreKeepsTheLogsThatTheFirstHadNotArchivedYet`.

@@ -117,7 +117,9 @@ func (s *logSimulation) superviseLog() {
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
 	if s.now > s.faultsEndAt+10*time.Second { // A repair from a peer comes first.
-		s.confirmUnsavedDamage(func(h *host) bool { return s.getReplica(h).hasFlippedBit() })
+		s.confirmUnsavedDamage(func(h *host) bool {
+			return s.getReplica(h).hasFlippedBit() || s.getDisk(h).hasLostJournalPage && s.getDisk(h).hasRegressed
+		})
 	}
 	if s.id != ids.DefaultLog {
 		s.abandonEpochs(s.drawRunningWitness())

@@ -55,6 +55,8 @@ type diskLog struct {
 	// reportedEpoch is the last that a process on this disk showed to an operator.
 	reportedEpoch ids.Epoch
 	flips         []bitFlip
+	// hasLostJournalPage stays set when the ring overwrites that page, since the log keeps the damage until hasRegressed is cleared.
+	hasLostJournalPage bool
 	// lastFlipped holds the segments that had a flipped bit when stored was set.
 	lastFlipped ids.RangeSet
 	// detached is the last that the log reported, less what may be released.

@@ -44,6 +44,7 @@ func (s *logSimulation) flipJournalBit() {
 	}
 	slices.SortStableFunc(indexes, func(left, right int) int { return int(positions[right]) - int(positions[left]) })
 	s.count("bit of the journal was flipped")
+	s.getDisk(faultTarget).hasLostJournalPage = true
 	index := drawElement(s.random, indexes[:min(len(indexes), 4)]...)
 	faultTarget.flipBitOfReplicas(path, s.drawUsedBit(blocks, index), []*replica{s.getReplica(faultTarget)})
 }
