@@ -160,6 +160,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A repeated attach reset the settings that it omitted](bugs/bug-attach-resets-settings.md)
 - [`attach --wait` took the previous receiver for the new one](bugs/bug-attach-wait-reports-old-receiver.md)
 - [`check` advised giving up a backlog](bugs/bug-backlog-reported-as-critical.md)
+- [`backup delete` removed the last backup that the archive alone could restore](bugs/bug-backup-deleted-before-replacement-is-archived.md)
 - [A backup without its empty directories passed the trim, and did not restore](bugs/bug-backup-without-empty-directories.md)
 - [The first baseline hid a damaged last copy](bugs/bug-baseline-hides-damage.md)
 - [One batch made a segment of 27 times segment_bytes](bugs/bug-batch-exceeds-small-segment.md)
@@ -171,6 +172,8 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`check` gave wrong advice for a slow primary disk, and for a connected standby](bugs/bug-check-gives-wrong-advice.md)
 - [`check` was OK while a standby's disk hung, or its lag was unknown](bugs/bug-check-misses-a-hung-disk.md)
 - [`check` was critical during routine changes, and passed a pattern whose log was down](bugs/bug-check-of-many-logs.md)
+- [`check` proposed to delete the only backup of the time before a start-over](bugs/bug-check-proposes-deleting-backup-before-start-over.md)
+- [A store that did not answer delayed `check` for every 16 databases](bugs/bug-check-waits-for-each-databases-backups.md)
 - [One chunked upload took all memory for large bodies](bugs/bug-chunked-upload-takes-all-memory.md)
 - [The client's HTTP requests accepted any server of the cluster](bugs/bug-client-http-skips-server-name.md)
 - [A client kept the epoch of an abandoned site that it no longer reached](bugs/bug-client-keeps-abandoned-epoch.md)
@@ -202,7 +205,10 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The primary understated a standby's lag by the delay of its acknowledgement](bugs/bug-delayed-ack-hides-lag.md)
 - [A log acknowledged appends after its deletion had returned](bugs/bug-deleted-log-acknowledges.md)
 - [Three faults in finding a log while the witnesses had no quorum](bugs/bug-lookups-without-a-quorum.md)
+- [A gap after an abandoned timeline made intact backups count as useless](bugs/bug-gap-hides-abandoned-timeline.md)
+- [A restored cluster took the lost cluster's backups for its own](bugs/bug-inherited-backup-counted-as-own.md)
 - [A repeated deletion destroyed records that were saved after the restore](bugs/bug-repeated-deletion-destroys-saved-records.md)
+- [A drill and a new standby reached outside their directories](bugs/bug-restored-copy-reaches-outside.md)
 - [A second rollback of the witnesses reused the survey and the override of the first](bugs/bug-second-rollback-reuses-the-first-survey.md)
 - [A snapshot above one frame admitted no witness](bugs/bug-snapshot-exceeds-a-frame.md)
 - [An override that was confirmed as a recovery appointed a primary](bugs/bug-override-appoints-without-a-plan.md)

@@ -76,3 +76,11 @@ Today an operator trims and deletes, and sets `archive_age` with a margin. The d
 - The backup that becomes the oldest is verified in full before anything older goes.
 - The uploader reports the window's start and the newest backup's time in its archive status. That gives the metrics and alerts, and spares `check` its access to the store.
 - The simulator needs backups as opaque offsets, and a check that the start never passes the one that it must keep.
+
+## Review by an independent model tester
+
+- **`no_backup` stays a warning by default.** It changes the result of an existing script whose database has an archive, and backups by another tool. Warning only after a first backup was considered:
+  it leaves the database that nobody backs up at OK, which is the case that the finding exists for. An unreadable archive warns for the same reason. The changelog has the step.
+- **Inherited backups are not copied.** A drill cluster would copy every database, and a deleted copy would come back. They no longer stand in for the cluster's own ([the bug](bugs/bug-inherited-backup-counted-as-own.md)).
+- **`BASE_BACKUP` gets no `TABLESPACE_MAP`.** That would lift the limit of 99 bytes on a tablespace's path. But PostgreSQL 15 is believed to omit in-place tablespaces then, which was not tested, and the limit gives a clear error.
+- On PostgreSQL 15, 46 restores gave the rows of PostgreSQL's own recovery: three timelines, with and without a gap, with the cluster and with the archive alone. The test keeps 10 of them.

@@ -39,8 +39,8 @@ Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
 	backups.addFlags(command.Flags())
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if *timeout <= 0 {
-			return newUsageError("--timeout must be positive")
+		if *timeout <= 0 || backups.timeout <= 0 {
+			return newUsageError("--timeout and --backup-timeout must be positive")
 		}
 		options := admin.CheckOptions{MaxLag: time.Duration(maxLag), CertificateWarning: time.Duration(certificateWarning)}
 		options.CheckBackups = func(view *topology.View) []admin.Finding { return backups.listFindings(command, view) }

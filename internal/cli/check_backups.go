@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,20 +20,24 @@ import (
 const (
 	// defaultMaxBackupAge lets the packaged daily timer, which renews a backup after 7 days, fail once.
 	defaultMaxBackupAge = 10 * units.Day
-	// backupCheckTimeout bounds each wait for the store or the log.
-	backupCheckTimeout = 10 * time.Second
+	// defaultBackupTimeout lets the other findings reach a monitoring system that kills a plugin after 10 s, as NRPE does.
+	defaultBackupTimeout = 5 * time.Second
 
 	createBackupCommand = "epochlog postgres backup create"
 )
 
 // backupChecker is the part of `check` that reads the archive.
 type backupChecker struct {
-	maxAge       units.Duration
-	settingsPath string
+	maxAge, timeout units.Duration
+	settingsPath    string
+	// getDeadline returns that of all logs together, which counts from the first call.
+	getDeadline func() time.Time
 }
 
 func (c *backupChecker) addFlags(flags *pflag.FlagSet) {
-	c.maxAge = units.Duration(defaultMaxBackupAge)
+	c.maxAge, c.timeout = units.Duration(defaultMaxBackupAge), units.Duration(defaultBackupTimeout)
+	c.getDeadline = sync.OnceValue(func() time.Time { return time.Now().Add(time.Duration(c.timeout)) })
+	flags.Var(&c.timeout, "backup-timeout", "time for checking the backups of all logs; the rest is reported as unchecked")
 	flags.Var(&c.maxAge, "max-backup-age", "warn of a database whose newest backup in the archive is older than this; 0 checks no backups")
 	addArchiveSettingsFlag(flags, &c.settingsPath)
 }
@@ -41,18 +47,30 @@ func (c *backupChecker) listFindings(command *cobra.Command, view *topology.View
 	if c.maxAge <= 0 || view == nil || !holdsWAL(&view.Configuration) || view.Policy.Archive.URL == "" {
 		return nil
 	}
-	options := restore.Options{Source: logview.Source{Timeout: backupCheckTimeout}, ArchiveSettingsPath: c.settingsPath}
-	var backups []*backup.Backup
-	logClient, repository, err := openLogBackups(command, view, options)
+	ctx, cancel := context.WithDeadline(command.Context(), c.getDeadline())
+	defer cancel()
+	backups, err := c.listBackups(ctx, command, view)
 	if err == nil {
-		defer logClient.Close()
-		backups, err = repository.List(command.Context())
+		return judgeBackups(backups, time.Duration(c.maxAge), time.Now())
 	}
+	message := fmt.Sprintf("the backups are not checked: %v; give this command read access to the archive, or --max-backup-age 0", err)
+	if !time.Now().Before(c.getDeadline()) { // One text for all logs makes it one finding.
+		message = fmt.Sprintf("the backups are not checked within --backup-timeout %s; repair the archive, or raise that time", c.timeout)
+	}
+	return []admin.Finding{{Severity: admin.SeverityWarning, Code: "backups_unchecked", Message: message}}
+}
+
+func (c *backupChecker) listBackups(ctx context.Context, command *cobra.Command, view *topology.View) ([]*backup.Backup, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	options := restore.Options{Source: logview.Source{Timeout: time.Duration(c.timeout)}, ArchiveSettingsPath: c.settingsPath}
+	logClient, repository, err := openLogBackups(ctx, command, view, options)
 	if err != nil {
-		message := fmt.Sprintf("the backups are not checked: %v; give this command read access to the archive, or --max-backup-age 0", err)
-		return []admin.Finding{{Severity: admin.SeverityWarning, Code: "backups_unchecked", Message: message}}
+		return nil, err
 	}
-	return judgeBackups(backups, time.Duration(c.maxAge), time.Now())
+	defer logClient.Close()
+	return repository.List(ctx)
 }
 
 func judgeBackups(backups []*backup.Backup, maxAge time.Duration, now time.Time) (findings []admin.Finding) {
@@ -65,7 +83,7 @@ func judgeBackups(backups []*backup.Backup, maxAge time.Duration, now time.Time)
 		if b.State == backup.StateIncomplete {
 			continue
 		}
-		if completeCount++; b.State != backup.StateRestorable && !b.IsInherited {
+		if completeCount++; b.State != backup.StateRestorable && !b.IsInherited && !b.IsBeforeStartOver {
 			add(admin.SeverityWarning, "backup_unrestorable", "epochlog postgres backup delete "+b.ID, "%v", b.CheckRestorable())
 		}
 	}
@@ -76,6 +94,9 @@ func judgeBackups(backups []*backup.Backup, maxAge time.Duration, now time.Time)
 	case current == nil:
 		add(admin.SeverityCritical, "no_restorable_backup", createBackupCommand,
 			"no backup in the archive can be restored to the end of the log")
+	case current.IsInherited:
+		add(admin.SeverityWarning, "archive_inherited", createBackupCommand,
+			"the database has no backup of its own yet; until it has, keep the objects of the cluster from which this one was restored")
 	case now.Sub(current.FinishedAt) > maxAge:
 		add(admin.SeverityWarning, "backup_old", createBackupCommand,
 			"the newest restorable backup, %s, is older than %s", current.ID, units.Duration(maxAge))

@@ -155,6 +155,8 @@ func (l *backupList) writeText(command *cobra.Command, output io.Writer, isFromA
 	for _, b := range l.Backups {
 		if b.Problem != "" {
 			fmt.Fprintf(output, "%s does not count: %s.\n", b.ID, sanitizeText(b.Problem))
+		} else if b.IsInherited {
+			fmt.Fprintf(output, "%s belongs to the cluster from which this one was restored, and is lost with its objects.\n", b.ID)
 		}
 	}
 	logEnd := "the end of the log"
@@ -162,7 +164,7 @@ func (l *backupList) writeText(command *cobra.Command, output io.Writer, isFromA
 		logEnd = "the end of the archive"
 	}
 	for _, span := range l.Ranges {
-		end := "where its WAL ends"
+		end := fmt.Sprint("where its WAL ends, with --target-timeline ", span.Timeline) // The default is the latest.
 		if span.IsLogEnd {
 			end = logEnd
 		}
@@ -240,7 +242,7 @@ It refuses the last backup that can be restored to the end of the log.`,
 					}
 				}
 				if err := repository.DeleteUnlessLast(command.Context(), b, allowsLast); errors.Is(err, backup.ErrLastBackup) {
-					return withExitStatus(exitRefused, fmt.Errorf("%w; take another first, or pass --allow-last", err))
+					return withExitStatus(exitRefused, fmt.Errorf("%w; wait for another, or pass --allow-last", err))
 				} else if err != nil {
 					return err
 				}

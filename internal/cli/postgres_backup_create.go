@@ -120,7 +120,9 @@ func holdsWAL(configuration *topology.Configuration) bool {
 }
 
 // openLogBackups opens the backups of a log that need not be the command's. The caller closes the client.
-func openLogBackups(command *cobra.Command, view *topology.View, options restore.Options) (*client.Client, *backup.Repository, error) {
+func openLogBackups(
+	ctx context.Context, command *cobra.Command, view *topology.View, options restore.Options,
+) (*client.Client, *backup.Repository, error) {
 	clientOptions, err := loadClientOptions(command)
 	if err != nil {
 		return nil, nil, err
@@ -130,7 +132,7 @@ func openLogBackups(command *cobra.Command, view *topology.View, options restore
 	if err != nil {
 		return nil, nil, err
 	}
-	repository, err := restore.OpenBackups(command.Context(), logClient, &view.Configuration, options)
+	repository, err := restore.OpenBackups(ctx, logClient, &view.Configuration, options)
 	if err != nil {
 		logClient.Close()
 		return nil, nil, err
@@ -156,7 +158,7 @@ func (c *backupCreator) createBackup(command *cobra.Command, log *admin.Client, 
 		return err
 	}
 	source := restore.Options{Source: logview.Source{Timeout: c.Timeout}, ArchiveSettingsPath: c.settingsPath}
-	logClient, repository, err := openLogBackups(command, view, source)
+	logClient, repository, err := openLogBackups(ctx, command, view, source)
 	if err != nil {
 		return err
 	}
@@ -169,7 +171,8 @@ func (c *backupCreator) createBackup(command *cobra.Command, log *admin.Client, 
 	if err := repository.DeleteAbandoned(ctx, backups, time.Now()); err != nil {
 		printProgress(command, "WARNING: %s: cannot delete an interrupted backup: %s", creation.Log, sanitizeText(err.Error()))
 	}
-	if current := backup.FindCurrent(backups); current != nil && time.Since(current.FinishedAt).Abs() < time.Duration(c.maxAge) {
+	current := backup.FindCurrent(backups)
+	if current != nil && !current.IsInherited && time.Since(current.FinishedAt).Abs() < time.Duration(c.maxAge) {
 		creation.Backup, creation.IsSkipped = new(describeBackup(current)), true
 		return nil
 	}

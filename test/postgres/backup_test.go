@@ -178,8 +178,9 @@ func TestPostgresBackupUnderLoadServesADrillAndAStandby(t *testing.T) {
 	transactions.awaitProgress()
 	f.awaitCheck(1, "the archive has no backup")
 	id := f.createBackup()
-	require.Equal(t, "whether check mentions a backup", strings.Contains(f.cluster.Run("", "check").Stdout, "backup"), false)
-	f.expectCommandFailure("is older than", "check", "--max-backup-age", "1ms")
+	check := f.cluster.Run("", "check", "--backup-timeout", "1m")
+	require.Equal(t, "whether check mentions a backup", strings.Contains(check.Stdout, "backup"), false)
+	f.expectCommandFailure("is older than", "check", "--max-backup-age", "1ms", "--backup-timeout", "1m")
 	transactions.awaitProgress()
 
 	require.NoError(t, os.Mkdir(f.getPath("drills"), 0o700))
@@ -252,6 +253,7 @@ func TestPostgresDamagedBackupDoesNotCount(t *testing.T) {
 	require.NoError(t, os.WriteFile(concurrentDeletion, nil, 0o440))
 	f.expectCommandFailure("--allow-last", "postgres", "backup", "delete", first, "--yes")
 	require.NoError(t, os.Remove(concurrentDeletion))
+	f.awaitArchived()
 	f.cluster.MustRun("", "postgres", "backup", "delete", first, "--yes")
 	require.Equal(t, "the files of a deleted backup", len(f.listBackupFiles(first, "*")), 0)
 
@@ -330,7 +332,7 @@ func TestPostgresBackupWithoutItsWALDoesNotCount(t *testing.T) {
 			for _, source := range [][]string{nil, {"--archive", url}} {
 				require.Equal(t, "the state before a gap", f.listBackups(source...).getStates(first), "restorable")
 			}
-			f.expectCommandFailure("no backup in the archive can be restored", "check")
+			f.expectCommandFailure("no backup in the archive can be restored", "check", "--backup-timeout", "1m")
 			f.expectRestoreFailure(3, "a gap or a start-over", "latest")
 			f.restoreFromArchive(first, "targeted", "--target-name", "one").expectOnlyCommits("1")
 		})
@@ -408,8 +410,13 @@ func TestPostgresBackupsOfNamedLogsInS3(t *testing.T) {
 	orders.cluster.MustRun("", "postgres", "backup", "delete", leftovers[0].ID, settingsFlag)
 	require.Equal(t, "the number of backups", len(orders.listBackups(settingsFlag).Backups), 0)
 
-	f.expectCommandFailure("the archive has no backup", "check", "--log", "*", settingsFlag)
+	f.expectCommandFailure("the archive has no backup", "check", "--log", "*", settingsFlag, "--backup-timeout", "1m")
 	f.expectCommandFailure("backups are not checked", "check", "--log", "orders", "--archive-settings", f.getPath("absent.toml"))
+
+	// A store that never answers costs --backup-timeout once. Without that bound, the logs' own timeouts have another message.
+	store.SetFault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) { <-request.Context().Done() })
+	f.expectCommandFailure("(lab, orders): the backups are not checked within", "check", settingsFlag, "--backup-timeout", "300ms")
+	store.SetFault(nil)
 
 	// One database that is down stops no other's backup.
 	primaries["lab"].stop(syscall.SIGINT)
@@ -424,6 +431,22 @@ func TestPostgresBackupsOfNamedLogsInS3(t *testing.T) {
 	require.Equal(t, "the first run", summary, "lab failed=true skipped=false; orders failed=false skipped=false; status 1")
 	summary, _ = runSchedule()
 	require.Equal(t, "the second run", summary, "lab failed=true skipped=false; orders failed=false skipped=true; status 1")
+
+	// A backup whose WAL only the nodes have replaces no other.
+	orders.awaitArchived()
+	store.SetFault(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.Method != http.MethodGet && strings.Contains(request.URL.Path, "/segments/") {
+			s3test.WriteError(writer, http.StatusServiceUnavailable, "SlowDown")
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+	replacedID := id
+	id = orders.createBackup(settingsFlag)
+	orders.expectCommandFailure("until the archive has the WAL of "+id, "postgres", "backup", "delete", replacedID, "--yes", settingsFlag)
+	store.SetFault(nil)
+	orders.awaitArchived()
+	orders.cluster.MustRun("", "postgres", "backup", "delete", replacedID, "--yes", settingsFlag)
 
 	primaries["orders"].execute("INSERT INTO commits VALUES (1)")
 	f.restoreFromArchive(id, "online", "--log", "orders", settingsFlag).expectOnlyCommits("1")
@@ -470,6 +493,13 @@ func TestPostgresRestoredClusterUsesTheBackupsOfTheLostOne(t *testing.T) {
 	})
 	if result := run("postgres", "backup", "delete", id, "--yes", "--allow-last"); !strings.Contains(result.Stderr, "never deletes") {
 		t.Fatalf("deleting an inherited backup gave %v", result)
+	}
+	// The runbook lets the operator delete the lost cluster's objects once check has no such finding.
+	if result := run("check", "--json", "--backup-timeout", "1m"); !strings.Contains(result.Stdout, "no backup of its own") {
+		t.Fatalf("check gave %v, expected a warning of the inherited backup", result)
+	}
+	if result := run("postgres", "backup", "create", "--if-older-than", "7d"); !strings.Contains(result.Stderr, "no database is attached") {
+		t.Fatalf("create gave %v, expected an attempt in spite of the inherited backup", result)
 	}
 	require.NoError(t, os.RemoveAll(f.getPath("reader")))
 	f.installRestoreCommand(filepath.Join(directory, ".epochlog", "context.toml"))

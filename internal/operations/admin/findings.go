@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -49,7 +50,13 @@ func rankSeverity(severity Severity) int {
 }
 
 func sortFindings(findings []Finding) []Finding {
-	slices.SortStableFunc(findings, func(left, right Finding) int { return rankSeverity(left.Severity) - rankSeverity(right.Severity) })
+	rankFinding := func(finding Finding) int {
+		if strings.Contains(finding.Code, "backup") { // It can last for days, and must not keep another log's from the first line.
+			return 2*rankSeverity(finding.Severity) + 1
+		}
+		return 2 * rankSeverity(finding.Severity)
+	}
+	slices.SortStableFunc(findings, func(left, right Finding) int { return rankFinding(left) - rankFinding(right) })
 	return findings
 }
 

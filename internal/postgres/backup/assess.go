@@ -71,10 +71,29 @@ func (s *assessor) assess(ctx context.Context, b *Backup) error {
 	reach, err := s.findReach(ctx, b)
 	if isLackOfWAL(err) {
 		b.setProblem(StateLacksWAL, "%v", err)
+		s.assessBeforeStartOver(ctx, b)
 		return nil
 	}
 	b.State, b.Problem, b.Reach = StateRestorable, "", reach
 	return err
+}
+
+// assessBeforeStartOver keeps a backup whose WAL only the nodes hide from passing for useless.
+func (s *assessor) assessBeforeStartOver(ctx context.Context, b *Backup) {
+	if !s.HasCluster || s.Snapshot.Branch.TrimOffset == 0 {
+		return
+	}
+	// A failure to read old WAL must neither prevent a new backup nor justify a deletion.
+	reach, err := s.findArchivedReach(ctx, b)
+	if b.IsBeforeStartOver = !isLackOfWAL(err) && (err != nil || reach.view.IsCutOff); b.IsBeforeStartOver {
+		b.setProblem(StateLacksWAL, "it precedes a start-over of the log, so only a restore with --archive and a target can use it")
+	}
+}
+
+// findArchivedReach is findReach after the loss of the cluster.
+func (r *Repository) findArchivedReach(ctx context.Context, b *Backup) (Reach, error) {
+	archived := assessor{Repository: &Repository{Snapshot: r.Snapshot, OpenWAL: r.OpenArchivedWAL}}
+	return archived.findReach(ctx, b)
 }
 
 // open lists the nodes' records first, since they release only what is archived.

@@ -16,7 +16,7 @@ const abandonedAge = 24 * time.Hour
 // ErrLastBackup refuses a deletion.
 var ErrLastBackup = errors.New("no other backup can be restored to the end of the log")
 
-// DeleteUnlessLast deletes b, but fails with ErrLastBackup if it alone reaches the log's end and allowsLast is false.
+// DeleteUnlessLast deletes b, but fails with ErrLastBackup if no other backup replaces it and allowsLast is false.
 // It marks b before it looks for another, so of two concurrent calls at least one sees the other's mark.
 func (r *Repository) DeleteUnlessLast(ctx context.Context, b *Backup, allowsLast bool) error {
 	if allowsLast || !b.Reach.IsLogEnd || b.IsInherited {
@@ -31,11 +31,29 @@ func (r *Repository) DeleteUnlessLast(ctx context.Context, b *Backup, allowsLast
 		err = ErrLastBackup
 	}
 	for _, other := range backups {
-		if other.Reach.IsLogEnd && !other.isMarkedForDeletion {
+		if !other.Reach.IsLogEnd || other.isMarkedForDeletion {
+			continue
+		}
+		if err = r.checkReplacement(ctx, other); err == nil {
 			return r.deleteObjects(ctx, b)
 		}
 	}
 	return errors.Join(err, r.getStore().Delete(context.WithoutCancel(ctx), markKey))
+}
+
+// checkReplacement fails unless b outlasts the loss of the cluster, and the removal of an ancestor's objects.
+func (r *Repository) checkReplacement(ctx context.Context, b *Backup) error {
+	if b.IsInherited {
+		return fmt.Errorf("%w, except for %s of the cluster from which this one was restored", ErrLastBackup, b.ID)
+	} else if !r.HasCluster {
+		return nil
+	}
+	_, err := r.findArchivedReach(ctx, b)
+	if isLackOfWAL(err) || err != nil && !r.Snapshot.HasSegment() {
+		return fmt.Errorf("%w without the cluster, until the archive has the WAL of %s, about archive_interval after its end",
+			ErrLastBackup, b.ID)
+	}
+	return err
 }
 
 // DeleteAbandoned deletes the incomplete ones of backups to which nothing was added for a day before now.

@@ -50,6 +50,8 @@ type Repository struct {
 	OpenWAL func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error)
 	// HasCluster is true if that WAL comes from a running cluster, whose nodes also have what is not archived.
 	HasCluster bool
+	// OpenArchivedWAL, which is set with HasCluster, is OpenWAL without the cluster. Only that reads the WAL before a start-over.
+	OpenArchivedWAL func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error)
 }
 
 // Descriptor is the object that completes a backup.
@@ -106,6 +108,8 @@ type Backup struct {
 	Reach Reach
 	// IsInherited is true for the backup of a cluster from which this one was restored.
 	IsInherited bool
+	// IsBeforeStartOver is true for StateLacksWAL if the archive alone still restores the backup.
+	IsBeforeStartOver bool
 
 	directory string
 	listing

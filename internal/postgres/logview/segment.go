@@ -2,6 +2,7 @@ package logview
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ func (a *View) FindHistory(ctx context.Context, timeline walformat.Timeline) (wa
 			return nil, fmt.Errorf("the history of timeline %d %w", timeline, ErrReleasedWAL)
 		}
 		last, err := a.readLastChunk(ctx, timeline)
-		if err != nil || last.Timeline != timeline {
+		if last.Timeline != timeline || err != nil && FindGapEnd(err) == 0 { // Any of its sections has the history.
 			return nil, err
 		}
 		if last.SectionOffset < a.FirstOffset {
@@ -40,11 +41,16 @@ func (a *View) FindHistory(ctx context.Context, timeline walformat.Timeline) (wa
 }
 
 // readLastChunk returns the last chunk of timeline, or else of an earlier one.
+// If that may be in a gap, it fails, and returns the last chunk before the gap.
 func (a *View) readLastChunk(ctx context.Context, timeline walformat.Timeline) (Chunk, error) {
 	if timeline == a.Last.Timeline {
 		return a.Last, nil
 	}
 	offset, _, err := a.FindSection(ctx, walformat.Position{Timeline: timeline + 1})
+	if FindGapEnd(err) != 0 && offset > a.FirstOffset {
+		last, readErr := a.readChunk(ctx, offset-1)
+		return last, cmp.Or(readErr, err)
+	}
 	if err != nil {
 		return Chunk{}, err
 	} else if offset == a.FirstOffset {

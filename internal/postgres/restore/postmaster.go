@@ -26,6 +26,8 @@ const (
 	maxProblemLines = 6
 	// endCheckName is a parameter that only restore-wal reads, from the server's command line. PostgreSQL accepts any name with a dot.
 	endCheckName = "epochlog.checks_recovery_end"
+	// drillName is another such parameter. It forbids a replay that writes outside the data directory.
+	drillName = "epochlog.is_drill"
 )
 
 var (
@@ -94,6 +96,7 @@ func (p *postmaster) listSettings() []string {
 		"autovacuum=off", "max_worker_processes=0", "max_logical_replication_workers=0", "archive_command=", "archive_library=", "archive_cleanup_command=", "recovery_end_command=",
 		"logging_collector=off", "log_destination=stderr", "log_line_prefix=", "log_min_messages=warning", "log_error_verbosity=default", "lc_messages=C", "timezone=UTC",
 		"recovery_target_action=promote", "recovery_target_inclusive=on", targetTimelineName + "=latest", endCheckName + "=on",
+		"recovery_min_apply_delay=0",
 	}
 	if readDirectoryConfiguration(p.dataDirectory).Find("archive_mode").Value == "always" {
 		settings = append(settings, "archive_mode=on") // Otherwise pg_wal would keep every restored segment.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/epochlog/epochlog/internal/postgres/datadir"
@@ -23,7 +24,14 @@ func (o *RecoveryOptions) prepareStandby(output extractor) (Recovery, error) {
 	if o.PrimaryConnInfo != "" {
 		settings = append(settings, "primary_conninfo = "+quoteSetting(o.PrimaryConnInfo))
 	}
-	if readDirectoryConfiguration(directory).Find("archive_mode").Value == "always" {
+	inherited := readDirectoryConfiguration(directory)
+	// An included file outside the data directory was not edited, and must not connect the copy to the original or its slot.
+	for _, name := range []string{"primary_conninfo", "primary_slot_name"} {
+		if inherited.Find(name).Value != "" {
+			settings = slices.Insert(settings, 0, name+" = ''")
+		}
+	}
+	if inherited.Find("archive_mode").Value == "always" {
 		settings = append(settings, "archive_mode = on") // A copy must not write to the original's archive.
 	}
 	start, err := datadir.ReadRecoveryStart(directory)

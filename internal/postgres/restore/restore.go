@@ -110,7 +110,7 @@ func restoreFile(ctx context.Context, logClient *client.Client, options Options,
 		return err
 	}
 	safeBytes, err := findTablespaceConflict(ctx, directory, parsed, path, openArchive)
-	if isTargeted && errors.Is(err, errTablespaceInUse) {
+	if isTargeted && (errors.Is(err, errTablespaceInUse) || errors.Is(err, errTablespaceInDrill)) {
 		options.Report("The recovery fails unless its target is earlier: %v", err)
 		return zeroFileFrom(path, safeBytes)
 	}

@@ -27,8 +27,8 @@ const minWritebackBytes = 1 << 20
 // ErrNoArchive reports a log that has nowhere to keep backups.
 var ErrNoArchive = errors.New("the log has no archive, and so no backups; run `epochlog policy set archive_url URL`")
 
-// drillSettings keep a drill from taking the memory of a live server on its host.
-var drillSettings = []string{"shared_buffers=128MB", "huge_pages=off"}
+// drillSettings keep a drill from taking the memory or the directories of a live server on its host.
+var drillSettings = []string{"shared_buffers=128MB", "huge_pages=off", drillName + "=on"}
 
 // OpenBackups returns the backups in the archive of configuration or, if logClient is nil, in options.ArchiveURL.
 func OpenBackups(
@@ -53,7 +53,10 @@ func OpenBackups(
 	openWAL := func(ctx context.Context, _ *datadir.RecoveryStart) (*logview.View, error) {
 		return logview.OpenView(ctx, logClient, options.Source)
 	}
-	return &backup.Repository{Snapshot: snapshot, OpenWAL: openWAL, HasCluster: true}, nil
+	archived := options
+	archived.ArchiveURL, archived.Cluster, archived.ArchiveLogID = url, configuration.Cluster, configuration.Log
+	archived.LogName, archived.Node, archived.Site = "", "", ""
+	return &backup.Repository{Snapshot: snapshot, OpenWAL: openWAL, HasCluster: true, OpenArchivedWAL: archived.openOffline}, nil
 }
 
 // Fetch says how a backup is read from the archive.

@@ -18,11 +18,14 @@ import (
 // maxTablespaceRecordBytes covers the record's headers, an OID and a path of MAXPGPATH.
 const maxTablespaceRecordBytes = 1100
 
-var errTablespaceInUse = errors.New("another database has files in that directory, which the replay would overwrite; " +
-	"restore on a host or in a container where it is empty, use a later backup, or empty it if that database is lost")
+var (
+	errTablespaceInUse = errors.New("another database has files in that directory, which the replay would overwrite; " +
+		"restore on a host or in a container where it is empty, use a later backup, or empty it if that database is lost")
+	errTablespaceInDrill = errors.New("a drill writes nothing outside its own directory; take a new backup")
+)
 
-// findTablespaceConflict fails with errTablespaceInUse if the segment at path creates a tablespace in a directory that is
-// in use, and returns the bytes before that record. PostgreSQL replays it at the original's path, whatever the backup's mapping.
+// findTablespaceConflict fails as checkTablespaceLocation does if the segment at path creates a tablespace,
+// and returns the bytes before that record. PostgreSQL replays it at the original's path, whatever the backup's mapping.
 func findTablespaceConflict(ctx context.Context, directory string, name walformat.FileName, path string, openArchive func() (*logview.View, error)) (safeBytes int64, err error) {
 	wal, err := os.ReadFile(path)
 	format, isValid := walformat.Database{SegmentBytes: walformat.LSN(len(wal))}.ParseFormat(wal)
@@ -52,8 +55,10 @@ func findTablespaceConflict(ctx context.Context, directory string, name walforma
 	for _, lsn := range candidates {
 		record, _ := format.ParseRecord(start, wal, lsn)
 		if data := format.ParseMainData(start, wal, record); record.RecordType == walformat.TypeCreateTablespace && len(data) > 4 {
-			if location, _, isWhole := bytes.Cut(data[4:], []byte{0}); isWhole && isForeignTablespace(directory, string(location)) {
-				return int64(lsn - start), misconfigurationError{fmt.Errorf("the WAL at %s creates a tablespace in %q, and %w", lsn, location, errTablespaceInUse)}
+			location, _, isWhole := bytes.Cut(data[4:], []byte{0})
+			if cause := checkTablespaceLocation(directory, string(location)); isWhole && cause != nil {
+				conflict := fmt.Errorf("the WAL at %s creates a tablespace in %q, and %w", lsn, location, cause)
+				return int64(lsn - start), misconfigurationError{conflict}
 			}
 		}
 	}
@@ -71,6 +76,17 @@ func readRecordRest(ctx context.Context, format walformat.Format, segment walfor
 		return rest, nil // PostgreSQL cannot replay the record either.
 	}
 	return rest, err
+}
+
+// checkTablespaceLocation fails if the recovery in directory must not create a tablespace in location, which is empty for one in place.
+func checkTablespaceLocation(directory, location string) error {
+	settings, _ := datadir.ReadServerConfiguration(directory) // The command line is read even if a file is not.
+	if location != "" && settings.Find(drillName).Value != "" {
+		return errTablespaceInDrill
+	} else if isForeignTablespace(directory, location) {
+		return errTablespaceInUse
+	}
+	return nil
 }
 
 // isForeignTablespace reports whether location holds a tablespace of the same major version that is not one of the database in directory.

@@ -33,10 +33,14 @@ func ReadOwnSnapshot(ctx context.Context, store Store, configuration *topology.C
 // GetStore returns the store of the snapshot.
 func (s *Snapshot) GetStore() Store { return s.archive.store }
 
+func getBackupDirectory(cluster ids.ClusterID, log ids.LogID) string {
+	return getLogDirectory(cluster, log) + "/backups"
+}
+
 // ListBackupDirectories returns the directories that may hold base backups of the log: those of the cluster's ancestors, and then its own.
 func (l *Log) ListBackupDirectories() (directories []string) {
 	for _, owner := range l.listOwners() {
-		directories = append(directories, getLogDirectory(owner.Cluster, l.archive.Log)+"/backups")
+		directories = append(directories, getBackupDirectory(owner.Cluster, l.archive.Log))
 	}
 	return directories
 }

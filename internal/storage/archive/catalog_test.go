@@ -104,6 +104,11 @@ func TestPurgeWaitsUntilARestoredClusterHasItsOwnCopies(t *testing.T) {
 	_, err = PlanPurge(t.Context(), store, "cluster", 7)
 	require.ErrorContains(t, err, "cluster child was restored from cluster, and still needs")
 	child.upload(NewUploader(nil))
+	backupKey := snapshot.ListBackupDirectories()[0] + "/20270110T020003Z-K4XQ2M/backup.json"
+	require.NoError(t, CreateObject(t.Context(), store, backupKey, []byte("{}")))
+	_, err = PlanPurge(t.Context(), store, "cluster", 7)
+	require.ErrorContains(t, err, "uses its base backups")
+	require.NoError(t, store.Delete(t.Context(), backupKey))
 	purge, err := PlanPurge(t.Context(), store, "cluster", 7)
 	require.NoError(t, err)
 	require.NoError(t, purge.Execute(t.Context()))

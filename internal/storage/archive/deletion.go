@@ -77,7 +77,7 @@ func PlanPurge(ctx context.Context, store Store, cluster ids.ClusterID, log ids.
 	})
 }
 
-// checkIndependence fails if heir, the same log in any cluster, has no copy of a segment that it has inherited from ancestor.
+// checkIndependence fails if heir, the same log in any cluster, has no copy of a segment or backup that it has inherited from ancestor.
 func checkIndependence(ctx context.Context, heir, ancestor *Snapshot) error {
 	if _, isHeir := heir.findInheritedEnd(ancestor); !isHeir || heir.IsPurged() {
 		return nil
@@ -97,7 +97,14 @@ func checkIndependence(ctx context.Context, heir, ancestor *Snapshot) error {
 		return fmt.Errorf("cluster %s was restored from %s, and still needs its objects of that log",
 			heir.GetCluster(), ancestor.GetCluster())
 	}
-	return nil
+	// No cluster copies a base backup, and a newer one does not replace it for an earlier time.
+	hasBackups, err := hasObjects(ctx, ancestor.archive.store, getBackupDirectory(ancestor.GetCluster(), ancestor.Entry.Log))
+	if err == nil && hasBackups {
+		return fmt.Errorf("cluster %s was restored from %s, and uses its base backups of that log; delete each that you no longer need "+
+			"with `epochlog postgres backup delete ID --archive URL --archive-cluster %[2]s --archive-log-id %d`",
+			heir.GetCluster(), ancestor.GetCluster(), ancestor.Entry.Log)
+	}
+	return err
 }
 
 // visitObjects spares the entry of the deletion, so that a purge can be repeated, and no late upload revives the log.
