@@ -84,3 +84,4 @@ Today an operator trims and deletes, and sets `archive_age` with a margin. The d
 - **Inherited backups are not copied.** A drill cluster would copy every database, and a deleted copy would come back. They no longer stand in for the cluster's own ([the bug](bugs/bug-inherited-backup-counted-as-own.md)).
 - **`BASE_BACKUP` gets no `TABLESPACE_MAP`.** That would lift the limit of 99 bytes on a tablespace's path. But PostgreSQL 15 is believed to omit in-place tablespaces then, which was not tested, and the limit gives a clear error.
 - On PostgreSQL 15, 46 restores gave the rows of PostgreSQL's own recovery: three timelines, with and without a gap, with the cluster and with the archive alone. The test keeps 10 of them.
+- With 24 databases of 3 small backups each, in a directory, and all on 4 cores, `check` took 0.5 to 0.7 s, and 0.1 s without the backups. At that rate its default of 5 s covers about 200.
