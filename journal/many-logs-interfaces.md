@@ -64,52 +64,8 @@ These ran on real processes, with four nodes and three or four witnesses, starti
 
 Seven mutations were tried, and the tests caught six. None noticed a migration that dropped the group's private key, so `witness.TestFixtureOpens` now checks it.
 
-## What remains
+## What was built on them
 
-**Creation, deletion, placement, moves** (`topology`, `placement`)
-
-- A log has no name, and no change creates or deletes one. A batch ignores a transition of an unknown log. Creation must name the processes of the first commit set, with their disk IDs.
-- `Cluster.Nodes` is derived from the members of `default`, and `insertMember` refuses any other log. Add kinds that make a node a member of a log, and the intent to remove a node. A node must leave `default` last.
-- A change of the cluster is conditional only on `default`. One that depends on other logs, such as the end of a removal, must also wait until none of their changes is in flight.
-- The JSON of a `View` derives the nodes from the members, which is right only for `default`. A new field of `Cluster` appears in it by itself.
-- The cluster's default policy, grants, and tombstones of logs and of moved replicas, each until its host acknowledges it.
-
-**Detector, batches, deltas, recovery** (`witness`)
-
-- Whatever calls `getConfiguration` or `getDefaultLog` concerns `default`: the detector, rounds, operators' requests, saved offsets, the pushing of epochs, and the interval of snapshots. `newProbe` and `newPoll` name only that log.
-- A `Vote` and a round carry the epoch of `default`. They need the cluster's epoch and a boot ID, and a probe's reply the list of logs that cannot lead.
-- An entry holds the changes of one `Forward`. The leader does not yet gather those of several senders, or bound an entry's size.
-- `Halt`, `MayLackEpochs`, `checkNodeEpoch`, the adoption, the restore and the quorums of nodes cover `default` alone. Other logs wait while the witnesses are halted or may lack epochs, but a skip of `default` ends that wait.
-  **So recovery for each log must exist before a change can create one.** `diskReport` and `appliedSummary` compare only the epoch of `default`, too.
-- An announcement carries whole records. A delta needs its base revision and the restore ID.
-- Each log may keep 8 MiB of history, and a snapshot must fit in a frame. Snapshots and flushes still run on the detector's thread.
-
-**Host state machine** (`node`, `authority`)
-
-- `Host.replicas` is fixed at the start. Nothing but tests calls `CreateLog` or `DeleteLog`. Stop the replica's disk requests first, or a late one stores its identity again. Give a reopened replica the newest record of the cluster, and no answer to a poll from before its opening.
-- Each replica has its own `authority.Peers`, polls by itself, gets every control message, and sends messages about one log. The host should poll once, route by log, and merge replies and proposals.
-- `Peers.IsRevoked` compares the log's epoch with one of `default`. It belongs to the host, as do the contacts with witnesses.
-- A halt ends the process, and the scrub lists the logs once.
-
-**Quiescence and shared writes** (`replication`, `links`, `commitset`, `traffic`)
-
-- All of it. A replica must keep its `Node` while it is idle. Only the links of `default` carry the cluster's record.
-
-**Journal and deletion** (`wal`)
-
-- Shared pages, bulk writes of segments, flush marks in the journal, a failed log that does not stop the ring, and limits on spares and on concurrent recovery.
-- `findLog` and `refreshSpace` are linear, so opening all logs is quadratic. `CreateLog` holds the store's mutex over several syncs, and needs a form for many logs.
-- A log that fails to open stops the store. Both copies of a metadata record being invalid costs every log its identity.
-- If a log is deleted, the node restarts, all pages of that log's last generation are unreadable, and the log returns, its fence may be too low.
-
-**Clients** (`client`, `session`, `httpapi`)
-
-- Names, handles, shared connections and grants. A session is sent the locations of `default` unasked, and must ask for any other. It holds one `Locate`, which any location answers, so that needs one for each log. A witness refuses an operator's change of another log.
-
-**Commands** (`admin`, `cli`, `metrics`, `archive`, `archiver`, `postgres`)
-
-- They take the `View` of `default`. Those that need one record should take that one, once `--log` exists.
-
-**Simulator and load** (`test/sim`, `lab`)
-
-- Its checks follow one log, and its second log is not replicated. The tests of `node` announce the records of other logs themselves, in `announceOtherLogs`; delete that once the witnesses create logs.
+Each part has its own entry: [placement](placement.md), [the witnesses](witnesses-and-many-logs.md) and [their recovery](witness-recovery-of-many-logs.md), [the host](host-state-machine.md),
+[the client](client-handles.md), [the commands](many-logs-commands.md), [grants](grants.md), [the archive](archive-of-many-logs.md), [PostgreSQL](postgres-many-logs.md), [the overview](overview-of-logs.md),
+[quiescence](quiescence.md), [quotas](log-quotas.md), [the simulator](simulator-many-logs.md) and [the harness](many-logs-harness.md). [Many logs at scale](many-logs-at-scale.md) has the figures and what remains.
