@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -288,8 +287,9 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 		jobs = append(jobs, Job{
 			func(access *archive.Access) error {
 				task.ReadClock = access.ReadClock
-				return access.RunPass(configuration.Policy.Archive.URL, &w.awaitedSlots, func(ctx context.Context) error {
-					return uploader.Advance(ctx, handle, access.Source, task)
+				url := configuration.Policy.Archive.URL
+				return access.RunPass(url, &w.awaitedSlots, func() error {
+					return uploader.Advance(access.NewUploadContext(url), handle, access.Source, task)
 				})
 			},
 			func(now time.Time, err error) { w.finishUpload(now, uploader, configuration.Epoch, err) },

@@ -45,16 +45,16 @@ func (a *Access) NewUploadContext(url string) context.Context {
 
 // RunPass runs work once few other logs of the host are in an Uploader.Advance for the store at url.
 // Until then, awaited holds the Slots of that store.
-func (a *Access) RunPass(url string, awaited *atomic.Pointer[Slots], work func(context.Context) error) error {
+func (a *Access) RunPass(url string, awaited *atomic.Pointer[Slots], work func() error) error {
 	if a.GetSlots == nil {
-		return work(a.Lifetime)
+		return work()
 	}
 	slots := a.GetSlots(url)
 	awaited.Store(slots)
 	defer awaited.Store(nil)
 	return runInSlot(a.Lifetime, slots.passes, func() error {
 		awaited.Store(nil)
-		return work(a.NewUploadContext(url))
+		return work()
 	})
 }
 

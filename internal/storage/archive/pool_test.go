@@ -72,7 +72,7 @@ func TestPassesAreBoundedForEachStore(t *testing.T) {
 		var startedCount atomic.Int64
 		for range 100 {
 			go func() {
-				_ = access.RunPass("s3://stalled", new(atomic.Pointer[Slots]), func(context.Context) error {
+				_ = access.RunPass("s3://stalled", new(atomic.Pointer[Slots]), func() error {
 					startedCount.Add(1)
 					<-release
 					return nil
@@ -81,7 +81,7 @@ func TestPassesAreBoundedForEachStore(t *testing.T) {
 		}
 		synctest.Wait()
 		require.Equal(t, "passes in progress", startedCount.Load(), maxConcurrentPasses)
-		require.NoError(t, access.RunPass("s3://other", new(atomic.Pointer[Slots]), func(context.Context) error { return nil }))
+		require.NoError(t, access.RunPass("s3://other", new(atomic.Pointer[Slots]), func() error { return nil }))
 		close(release)
 		synctest.Wait()
 		require.Equal(t, "finished passes", startedCount.Load(), 100)
