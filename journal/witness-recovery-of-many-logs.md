@@ -51,4 +51,4 @@ An independent model tester read these rules and tried them, and found [three](b
   The entry now says so. With two silent nodes creation must wait, since they could have a whole log with a synchronous standby.
 - A primary that was restored from an old image counts as proof that no lost epoch saved a record. That is what `--trust-disks` asks the operator to rule out.
 - Clocks decide which of two logs keeps a name. A wrong clock renames the live one, and loses no record.
-- The confirmed deletion of a log that is renamed between its plan and its commit reports that it is done, and the renamed log remains.
+- The confirmed deletion of a log that is renamed between its plan and its commit reported that it was done, although the renamed log remained. It now fails with the new name (`test/fault/renamed_log_test.go`).

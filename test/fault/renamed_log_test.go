@@ -38,6 +38,8 @@ func TestHandleNeverPassesToTheLogThatTookItsNameInARecovery(t *testing.T) {
 	pinned := c.GetAdmin().ForLogID("orders", earlierID)
 	_, err = pinned.PlanChange(c.NewContext(), topology.Change{Kind: topology.KindSetPolicy, Key: "sync_timeout", Value: "1s"})
 	require.ErrorContains(t, err, oldName)
+	_, err = pinned.Submit(c.NewContext(), topology.Change{Kind: topology.KindDeleteLog})
+	require.ErrorContains(t, err, oldName)
 	expectEqual(t, "the renamed log", renamed.MustRun("", "read"), "earlier\n")
 	expectEqual(t, "the later log", later.MustRun("", "read"), "later\n")
 }

@@ -31,7 +31,7 @@ type Error struct {
 	Outcome Outcome `json:"outcome,omitempty"`
 	// Primary is set with the codes not_primary and deposed, if it is known.
 	Primary *wire.Endpoint `json:"primary,omitempty"`
-	// Deleted is set with the code log_deleted, and with unknown_log if the last log of that name was deleted.
+	// Deleted is set with the code log_deleted unless the log was renamed, and with unknown_log if the last log of that name was deleted.
 	Deleted bool `json:"deleted,omitempty"`
 	// Queued is true if a change has only waited, for others or for the nodes' status, and should be repeated at the same witness.
 	Queued bool `json:"queued,omitempty"`

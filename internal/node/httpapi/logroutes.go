@@ -126,7 +126,9 @@ func convertLookupError(err error) error {
 	case !admin.IsUnknownLog(err):
 		return newError(wire.CodeUnavailable, err.Error())
 	case response.Code == wire.CodeLogDeleted.String():
-		return newError(wire.CodeLogDeleted, err.Error())
+		failure := newError(wire.CodeLogDeleted, err.Error())
+		failure.Deleted = response.Deleted
+		return failure
 	default:
 		return newUnknownLogError(err, response.Deleted)
 	}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/epochlog/epochlog/internal/operations/admin"
@@ -19,8 +20,11 @@ func (a *witnessAdminAPI) findConfiguration(ctx context.Context, selector logSel
 	configuration, err := a.server.ReadLog(ctx, selector.name)
 	if selector.id != nil && !selector.isDefault() && (err == nil || errors.Is(err, witness.ErrUnknownLog)) {
 		if renamed := a.server.FindLogByID(*selector.id); renamed != nil && renamed.Name == topology.FormatOldLogName(selector.name, *selector.id) {
-			return nil, wire.NewError(wire.CodeLogDeleted, "the log %q with ID %d has lost its name in a recovery of the witnesses; its records are in the log %q",
-				selector.name, *selector.id, renamed.Name)
+			failure := newError(wire.CodeLogDeleted, fmt.Sprintf(
+				"the log %q with ID %d has lost its name in a recovery of the witnesses; its records are in the log %q",
+				selector.name, *selector.id, renamed.Name))
+			failure.Deleted = false // Otherwise its deletion would count as done.
+			return nil, failure
 		}
 	}
 	switch {
