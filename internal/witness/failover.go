@@ -20,6 +20,9 @@ const (
 	successorTimeout = 100 * time.Millisecond
 	// maxRounds bounds the logs whose reports the leader collects at one time.
 	maxRounds = 1024
+	// maxRepeatedRounds bounds the rounds that repeat their requests in one tick. Otherwise the answers
+	// to repetitions leave the leader no time to commit appointments. See journal/cold-start.md.
+	maxRepeatedRounds = 64
 )
 
 // blocker is something that the cluster waits for, and the command that would end the wait.
@@ -133,6 +136,7 @@ func (c *Core) mustYieldToRound(change topology.Change) bool {
 
 func (c *Core) tickFailover() {
 	leading := c.leadership
+	var due []*round
 	for log, suspected := range leading.suspects {
 		switch active := suspected.round; {
 		case c.hasElapsed(suspected.suspectedAt, suspicionTimeout) || c.isHalted(log):
@@ -141,13 +145,31 @@ func (c *Core) tickFailover() {
 			suspected.round, suspected.blocker = nil, blocker{}
 		case active == nil:
 			leading.mayStartRounds = true
+		case c.isAppointmentQueued(active):
 		default:
+			if active.idleTicks++; c.isRepetitionDue(active) {
+				due = append(due, active)
+			}
 			// A round that has lasted has no timeout left, and is evaluated only as often as it asks.
-			if c.tickRound(active); active.idleTicks == 0 || !c.hasElapsed(suspected.triedAt, 2*roundTimeout) {
+			if !c.hasElapsed(suspected.triedAt, 2*roundTimeout) {
 				leading.changedRounds[log] = true
 			}
 		}
 	}
+	slices.SortFunc(due, func(left, right *round) int {
+		return cmp.Or(cmp.Compare(c.getIdleShare(right), c.getIdleShare(left)), cmp.Compare(left.log, right.log))
+	})
+	for _, active := range due[:min(len(due), maxRepeatedRounds)] {
+		c.repeatRoundRequests(active)
+		leading.changedRounds[active.log] = true
+	}
+}
+
+// isAppointmentQueued reports whether the result of active waits for the batches in flight.
+func (c *Core) isAppointmentQueued(active *round) bool {
+	queued := c.leadership.queued
+	return queued[changeKey{log: active.log, epoch: active.epoch, kind: topology.KindFailover}] != nil ||
+		queued[changeKey{log: active.log, epoch: active.epoch, kind: topology.KindRecover}] != nil
 }
 
 // startRounds gives waiting logs their turns: first those that have had none, the latest to save a record leading.
@@ -172,6 +194,9 @@ func (c *Core) startRounds() {
 			leading.suspects[log].round = nil
 		}
 		roundCount -= len(blocked)
+	}
+	if roundCount >= maxRounds {
+		return
 	}
 	slices.SortFunc(waiting, func(left, right ids.LogID) int {
 		return cmp.Or(leading.suspects[left].triedAt.Compare(leading.suspects[right].triedAt),

@@ -211,6 +211,32 @@ func TestBlockedLogsDelayNoOtherFailover(t *testing.T) {
 	c.requireFailover(terms, []ids.LogID{log.Log}, 150*time.Millisecond)
 }
 
+func TestRepetitionsOfRoundsAreBoundedAndTakeTurns(t *testing.T) {
+	t.Parallel()
+	c, logs := newClusterWithCreatedLogs(t, 7*maxRepeatedRounds)
+	for _, name := range []string{"main-1", "main-2", "main-3"} {
+		c.killHost(name)
+	}
+	c.runFor(roundLifetime / 4)
+	leader, repeated := c.hosts[c.findLeader()].core, map[ids.LogID]bool{}
+	send := leader.options.Send
+	var probeCount int
+	leader.options.Send = func(to wire.Endpoint, control *wire.Control) {
+		if send(to, control); control.Probe != nil && to.Name == "main-1" {
+			for _, log := range control.Probe.Logs {
+				if log != ids.DefaultLog {
+					repeated[log], probeCount = true, probeCount+1
+				}
+			}
+		}
+	}
+	const tickCount = 20
+	c.runFor(tickCount * TickInterval)
+	if probeCount > tickCount*maxRepeatedRounds || len(repeated) != len(logs) {
+		t.Errorf("%d probes of %d logs, expected at most %d of %d", probeCount, len(repeated), tickCount*maxRepeatedRounds, len(logs))
+	}
+}
+
 func TestOverridesAppointAPrimaryForOneLog(t *testing.T) {
 	t.Parallel()
 	for kind, command := range map[topology.Kind]string{topology.KindTrustDisks: commandTrustDisks, topology.KindAllowDataLoss: commandAllowDataLoss} {

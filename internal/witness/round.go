@@ -91,12 +91,24 @@ func (c *Core) renewRound(log ids.LogID, previous *round) *round {
 	return started
 }
 
-// tickRound repeats the requests with a backoff. At a constant rate, they would keep slow processes too busy to answer in time.
 func (c *Core) tickRound(active *round) {
-	if active.idleTicks++; time.Duration(active.idleTicks)*TickInterval >= min(c.now.Sub(active.firstSince)/8, lateReplyTimeout) {
-		active.idleTicks = 0
-		c.sendRoundRequests(active)
+	if active.idleTicks++; c.isRepetitionDue(active) {
+		c.repeatRoundRequests(active)
 	}
+}
+
+// isRepetitionDue applies a backoff. At a constant rate, the requests would keep slow processes too busy to answer in time.
+func (c *Core) isRepetitionDue(active *round) bool { return c.getIdleShare(active) >= 1.0/8 }
+
+// getIdleShare returns the time since the last requests of active, divided by its age up to roundLifetime.
+func (c *Core) getIdleShare(active *round) float64 {
+	age := min(max(c.now.Sub(active.firstSince), 1), roundLifetime)
+	return float64(time.Duration(active.idleTicks)*TickInterval) / float64(age)
+}
+
+func (c *Core) repeatRoundRequests(active *round) {
+	active.idleTicks = 0
+	c.sendRoundRequests(active)
 }
 
 func (c *Core) widenRound(active *round) {

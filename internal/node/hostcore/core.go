@@ -16,7 +16,8 @@
 // Its files:
 //
 //	control.go    answer the witnesses, and pass their records on
-//	polls.go      ask them, and send the proposals
+//	polls.go      ask them
+//	proposals.go  send them the primaries' proposals
 //	lifecycle.go  open, stop and close replicas
 //	removals.go   decide which to delete
 //	survey.go     tell witnesses that may have lost epochs what the host knows
@@ -115,6 +116,7 @@ type Core struct {
 	unfitLogs []ids.LogID
 
 	pollState
+	proposalState
 	lifecycleState
 	ready Ready
 }
@@ -171,7 +173,9 @@ func (c *Core) HandleOutput(now time.Time, r *Replica, output *replication.Ready
 		c.handleHalt(now, r, output.Halt)
 		return
 	}
-	c.proposals = append(c.proposals, output.Proposals...)
+	for _, change := range output.Proposals {
+		c.queueProposal(r.slot, change)
+	}
 	for _, rejection := range output.Rejections {
 		c.HandleRejection(now, wire.Peer{Endpoint: rejection.By}, rejection.Refusal)
 	}
@@ -187,7 +191,7 @@ func (c *Core) HandleOutput(now time.Time, r *Replica, output *replication.Ready
 // replicas' output first, so that their proposals share messages.
 func (c *Core) TakeReady(now time.Time) (ready Ready) {
 	c.monitor.AnnounceStarts(now)
-	c.sendProposals()
+	c.sendProposals(now)
 	c.requestReads(now)
 	c.startJob()
 	ready, c.ready = c.ready, Ready{}

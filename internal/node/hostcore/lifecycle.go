@@ -51,6 +51,7 @@ type slot struct {
 	retryDelay time.Duration
 	isQueued   bool
 	readState
+	sentProposals
 }
 
 type lifecycleState struct {

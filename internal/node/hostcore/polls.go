@@ -22,7 +22,6 @@ type pollState struct {
 	reading []*slot
 	// isReadDue makes TakeReady look for reads to request.
 	isReadDue bool
-	proposals []topology.Change
 }
 
 // readState is a slot's need for a linearizable read.
@@ -136,16 +135,4 @@ func (c *Core) sendRead(now time.Time, slots []*slot) {
 	} else {
 		c.sendPoll(c.witnesses.ListEndpoints(), poll)
 	}
-}
-
-func (c *Core) sendProposals() {
-	if len(c.proposals) == 0 {
-		return
-	}
-	for changes := range slices.Chunk(c.proposals, maxMessageRecords) {
-		for _, target := range c.witnesses.ListEndpoints() {
-			c.send(target, &wire.Control{Propose: changes})
-		}
-	}
-	c.proposals = nil
 }

@@ -2,6 +2,7 @@ package hostcore
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -131,4 +132,33 @@ func TestEveryReplicaLearnsTheClustersRecordAndKeepsItsRole(t *testing.T) {
 	location := f.getReplica(testLog).Node.GetLocation()
 	require.Equal(t, "failure_timeout", location.FailureTimeout, 9*time.Minute)
 	require.Equal(t, "whether it leads", location.IsPrimary, true)
+}
+
+func TestRepeatedProposalsAreBoundedAndTakeTurns(t *testing.T) {
+	f := newFixture(t)
+	records := f.createStandbys(3 * maxRepeatedProposals)
+	for _, record := range records {
+		f.confirmRecords(record)
+	}
+	proposeAll := func() (logs []ids.LogID) {
+		f.now = f.now.Add(repetitionInterval)
+		for _, r := range f.ListReplicas()[1:] {
+			f.HandleOutput(f.now, r, &replication.Ready{Proposals: []topology.Change{{Log: r.slot.log, IfEpoch: r.slot.getEpoch()}}})
+		}
+		for _, control := range f.TakeReady(f.now).Controls {
+			for _, change := range control.Message.Propose {
+				if control.To == testWitness.Endpoint {
+					logs = append(logs, change.Log)
+				}
+			}
+		}
+		return logs
+	}
+	expected := proposeAll()
+	require.Equal(t, "count of first proposals", len(expected), len(records))
+	for part := range slices.Chunk(slices.Repeat(expected, 2), maxRepeatedProposals) {
+		require.Equal(t, "the repetitions of one interval", proposeAll(), part)
+	}
+	f.pushRecords(addAgain(records[1], 2))
+	require.Equal(t, "the first proposal of a new epoch", proposeAll()[0], 1)
 }
