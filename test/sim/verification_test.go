@@ -217,6 +217,38 @@ func TestStoppedMemberWithTheOnlyIntactCopyIsNotRemoved(t *testing.T) {
 	})
 }
 
+// No report of n6 survives the restart, so the primary does not know which log the others must verify in its place.
+func TestUnreportedMemberWithTheOnlyIntactCopyIsNotRemoved(t *testing.T) {
+	runScenario(t, giveTwoLongWindows, func(c *scenario) {
+		c.writeHistory(512 << 10)
+		c.runFor(time.Second)
+		c.n6.killProcess()
+		c.restartWithoutLedger(c.listHosts(kindNode)[:5])
+		c.runFor(time.Second)
+		c.n5.damageFirstSegment()
+		c.require(c.tryRemoval(c.n6), "the removal of n6 is refused")
+		c.runPastHolderTimeout()
+		c.require(c.findMember(c.n6) != nil, "n6 is removed with the only intact copy of the first segment")
+		c.n6.startProcess()
+		c.waitForRemoval(c.n6)
+		c.requireCount("covered log lost its last copy", 0)
+	})
+}
+
+func TestUnreportedMemberLeavesOnceItsSuccessorIsVerified(t *testing.T) {
+	runScenario(t, giveTwoLongWindows, func(c *scenario) {
+		c.writeHistory(512 << 10)
+		c.runFor(time.Second)
+		c.n6.killProcess()
+		c.restartWithoutLedger(c.listHosts(kindNode)[:5])
+		c.runFor(time.Second)
+		c.require(c.tryRemoval(c.n6), "the removal of n6 is refused")
+		c.runPastHolderTimeout()
+		c.waitForRemoval(c.n6)
+		c.requireCount("covered log lost its last copy", 0)
+	})
+}
+
 func TestFinishedHandoverIsNotRepeatedInALaterTerm(t *testing.T) {
 	runScenario(t, giveTwoLongWindows, func(c *scenario) {
 		c.writeHistory(128 << 10)

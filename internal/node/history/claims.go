@@ -412,13 +412,13 @@ func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool
 	for index := range copies {
 		if described := &copies[index]; described.Member == member.ID {
 			for _, successor := range p.listSuccessors(c, member.ID) { // A longer window may turn out to miss its log.
-				described.Held = described.Held.Union(subject.Has.Intersect(selectKeptLog(successor)))
+				described.Held = described.Held.Union(getPossibleLog(subject).Intersect(selectKeptLog(successor)))
 			}
 		} else if described.Member == topology.ArchiveHolder {
 			described.Ranges = described.Ranges.Subtract(p.selectSuccessorsLog(c, member.ID))
 		} else {
 			unverified := p.findUnverified(c, described.Member, p.members[member.ID].verificationEpoch)
-			described.Ranges = described.Ranges.Subtract(unverified.Intersect(subject.Has.Union(subject.Pending)))
+			described.Ranges = described.Ranges.Subtract(unverified.Intersect(getPossibleLog(subject).Union(subject.Pending)))
 		}
 	}
 	return c.Configuration.MayLeave(member, copies, holderCount)

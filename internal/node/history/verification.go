@@ -42,7 +42,7 @@ func (p *Planner) updateVerification(c *Cluster) {
 			}
 			_, offsets := p.findUnverifiedArchive(c, assignment, state.verificationEpoch)
 			p.unverifiedArchive = p.unverifiedArchive.Union(offsets)
-			retired, epoch = retired.Union(assignment.Has).Union(assignment.Pending), max(epoch, state.verificationEpoch)
+			retired, epoch = retired.Union(getPossibleLog(assignment)).Union(assignment.Pending), max(epoch, state.verificationEpoch)
 		} else {
 			state.verificationEpoch = 0
 		}
@@ -98,19 +98,24 @@ func (p *Planner) findUnverifiedClaims(c *Cluster, subject ids.MemberID, epoch i
 	return claimed.Subtract(verified)
 }
 
+// getPossibleLog returns the log of holder by its last report. Without one, it may have any.
+func getPossibleLog(holder *retention.Assignment) ids.RangeSet {
+	if holder.Contact == retention.Unknown && !holder.IsNew {
+		return everything
+	}
+	return holder.Has
+}
+
 // selectKeptLog returns the log that holder may have in its windows.
 func selectKeptLog(holder *retention.Assignment) ids.RangeSet {
-	if holder.Contact == retention.Unknown && !holder.IsNew {
-		return holder.Windows.Select(everything)
-	}
-	return holder.Windows.Select(holder.Has)
+	return holder.Windows.Select(getPossibleLog(holder))
 }
 
 // selectHandedOverLog returns the log that subject has for a window which it has shortened, or ends by retiring.
 func selectHandedOverLog(c *Cluster, subject *retention.Assignment) (selected ids.RangeSet) {
 	member := c.Configuration.FindMember(subject.Member)
 	if selected = member.SelectFormerWindow(subject.Has); member.Retiring {
-		selected = selected.Union(subject.Windows.Select(subject.Has))
+		selected = selected.Union(selectKeptLog(subject))
 	}
 	return selected
 }
