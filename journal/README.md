@@ -511,3 +511,6 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence accepted an exception that the operator had withdrawn](bugs/bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bugs/bug-witness-exits-with-zero.md)
 - [A zero-padded offset was read as octal](bugs/bug-zero-padded-offset.md)
+- [A member without a report left before the other copies were verified](bugs/bug-unreported-member-leaves-unverified.md)
+- [The simulator expected the loss of log that no window was owed](bugs/bug-simulator-expects-unreported-loss.md)
+- [The simulated operator gave no `--trust-disks` after damage in the journal](bugs/bug-simulated-operator-ignores-journal-damage.md)

@@ -143,7 +143,9 @@ func (s *logSimulation) checkDepartures(previous, next *topology.View, change to
 			if s.getReplica(h).mayLoseHistory {
 				s.ledger.causes.excuseLastReport(s.getReplica(h))
 			}
-			s.recordLoss(gone, next)
+			// A node that is added again may bring log that the members release before it reports. No later window is owed that.
+			unowed := s.getReplica(h).getUnknownTo(s.getPrimaryHost()).Intersect(previous.Baseline.Absent).Subtract(s.getAllDestroyed())
+			s.recordLoss(gone.Subtract(unowed), next)
 			s.checkCopyCount(h, next)
 		}
 	}
