@@ -514,3 +514,4 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A member without a report left before the other copies were verified](bugs/bug-unreported-member-leaves-unverified.md)
 - [The simulator expected the loss of log that no window was owed](bugs/bug-simulator-expects-unreported-loss.md)
 - [The simulated operator gave no `--trust-disks` after damage in the journal](bugs/bug-simulated-operator-ignores-journal-damage.md)
+- [A log with `sync_standbys` 0 never reached its home site](bugs/bug-lone-primary-never-moves.md)

@@ -225,7 +225,7 @@ func (c *Core) checkOtherLogs(next *topology.View, change *topology.Change) erro
 		return nil
 	}
 	for _, log := range slices.Sorted(maps.Keys(c.replica.Logs))[1:] {
-		if err := c.replica.findConfiguration(log).CheckNodeMayGo(change.Name, eligibleCount); err != nil {
+		if err := c.replica.findConfiguration(log).CheckNodeMayGo(change.Name, eligibleCount, c.isHostReachable(change.Name)); err != nil {
 			return err
 		}
 	}

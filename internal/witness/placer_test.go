@@ -214,6 +214,10 @@ func TestNodeThatAnotherLogNeedsCannotGo(t *testing.T) {
 			Kind: topology.KindCreateLog, Name: "orders", Placement: topology.Placement{HomeSite: "west"},
 			Settings: []topology.Setting{{Key: "sync_standbys", Value: syncStandbys}},
 		})
+		if syncStandbys == "0" { // A reachable primary hands over.
+			c.killHost("west-1")
+			c.runFor(15 * time.Second)
+		}
 		for _, change := range []topology.Change{
 			{Kind: topology.KindRemoveStandby, Name: "west-1"},
 			{Kind: topology.KindSetMember, Name: "west-1", Key: "sync_eligible", Value: "false"},
@@ -278,7 +282,7 @@ func TestEveryWitnessPlacesNewLogsAwayFromALargeOne(t *testing.T) {
 	}
 }
 
-// Without a synchronous standby the primary cannot hand over, so its move to the home site waits for an operator.
+// The replica that is to take over has stopped, so the move waits for an operator.
 func TestBlockedMoveDoesNotHoldUpARebalance(t *testing.T) {
 	c := newPlacerCluster(t, 1)
 	c.createLogsInMain(8, 3)
@@ -287,9 +291,14 @@ func TestBlockedMoveDoesNotHoldUpARebalance(t *testing.T) {
 		Settings: []topology.Setting{{Key: "sync_standbys", Value: "0"}},
 	}})
 	require.NoError(t, err)
+	c.isJoinHeld = true
 	c.commitChange(topology.Change{
 		Kind: topology.KindSetPlacement, Log: result.Current.Log, Placement: topology.Placement{Replicas: map[string]int{"east": 1}},
 	})
+	c.waitUntil("east-1 is joining", activeMoveTimeout/2, func() bool { return c.countMembers(isJoiningMember)["east-1"] == 1 })
+	c.killHost("east-1")
+	c.runFor(15 * time.Second)
+	c.isJoinHeld = false
 	c.addMainNode("main-4")
 	c.commitChange(topology.Change{Kind: topology.KindRebalance})
 	c.waitUntil("the rebalance has ended", activeMoveTimeout/2, func() bool { return !c.newest.IsRebalancing })

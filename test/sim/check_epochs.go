@@ -155,7 +155,8 @@ func (s *logSimulation) checkMembers(previous, next *topology.View, change topol
 			s.fail(checkNonMembers, "%s admits %s as member %d in state %s", change.Kind, member.Name, member.ID, member.State)
 		}
 	}
-	if count := len(next.CommitSet); count != len(previous.CommitSet) && count != next.Policy.SyncStandbys+1 {
+	addsOnlyTarget := len(next.CommitSet) == 2 && next.Policy.SyncStandbys == 0 && next.CommitSet[1].Member == next.SwitchoverTarget
+	if count := len(next.CommitSet); count != len(previous.CommitSet) && count != next.Policy.SyncStandbys+1 && !addsOnlyTarget {
 		s.fail(checkInvariant, "%s resizes the commit set to %d, and sync_standbys is %d", change.Kind, count, next.Policy.SyncStandbys)
 	}
 	if change.Kind == topology.KindDropHold {

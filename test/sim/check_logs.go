@@ -64,8 +64,8 @@ func (s *simulation) recordCreation(applied *topology.View, entry topology.Histo
 	s.count("epoch: " + string(change.Kind))
 	lostCount := 0
 	for _, entry := range first.CommitSet {
-		// A fault may have replaced the disk since the witness heard of it.
-		if h := created.getMemberHost(entry.Member); entry.Disk != ids.AnyDisk && h.disk.id != entry.Disk {
+		// A fault may have replaced or destroyed the disk since the witness heard of it.
+		if h := created.getMemberHost(entry.Member); h.isDestroyed || entry.Disk != ids.AnyDisk && h.disk.id != entry.Disk {
 			s.count("log was created on a lost disk")
 			created.getReplica(h).recordDataLoss()
 			lostCount++

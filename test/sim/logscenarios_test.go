@@ -17,7 +17,7 @@ func (c *scenario) createNamedLog(name, replicas string, settings ...topology.Se
 	c.commitChange(topology.Change{Kind: topology.KindCreateLog, Name: name, Placement: placement, Settings: settings})
 	created := &scenario{logSimulation: c.logs[len(c.logs)-1], witnesses: c.witnesses}
 	commitSet := created.getNewest().CommitSet
-	created.n1, created.sync1 = created.getPrimaryHost(), created.getMemberHost(commitSet[1].Member)
+	created.n1, created.sync1 = created.getPrimaryHost(), created.getMemberHost(commitSet[min(1, len(commitSet)-1)].Member)
 	created.sync2 = created.getMemberHost(commitSet[len(commitSet)-1].Member)
 	return created
 }

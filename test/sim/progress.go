@@ -255,9 +255,7 @@ func (s *logSimulation) replaceMembers(target *host) {
 		}
 		s.defaultLog.submitChange(target, topology.Change{Kind: topology.KindAddStandby, Member: s.spare.describeMember(true)})
 	}
-	primary := s.getCluster().FindNode(newest.FindMember(newest.Primary().Member).Name)
-	mustHandOver := newest.FindMember(newest.Primary().Member).Retiring || s.id != ids.DefaultLog && (primary.IsLeaving || !primary.SyncEligible)
-	if mustHandOver && newest.Policy.SyncStandbys == 0 {
+	if s.id == ids.DefaultLog && newest.FindMember(newest.Primary().Member).Retiring && newest.Policy.SyncStandbys == 0 {
 		s.submitChange(target, topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: "1"})
 	}
 }

@@ -80,8 +80,12 @@ func (s *Selector) Select(now time.Time, cluster Cluster) (standbys []topology.P
 	s.returnToSite(now, incumbents)
 	selected := s.listStandbys(func(m *Member) bool { return m.fitness < lagging || m.fitness < unfit && s.isBlocked })
 	slices.SortStableFunc(selected, compareFitness)
-	isComplete := len(selected) >= cluster.Configuration.Policy.SyncStandbys
-	if selected = selected[:min(len(selected), cluster.Configuration.Policy.SyncStandbys)]; !isComplete {
+	standbyCount := cluster.Configuration.Policy.SyncStandbys
+	if len(selected) > 0 {
+		standbyCount = cluster.Configuration.CountSyncStandbys(selected[0].Member.ID)
+	}
+	isComplete := len(selected) >= standbyCount
+	if selected = selected[:min(len(selected), standbyCount)]; !isComplete {
 		selected = nil
 	}
 	var causes []string

@@ -43,7 +43,7 @@ func (p *Planner) PlanLog(configuration *topology.Configuration) Step {
 	l.compareMembers()
 	finders := []func() bool{
 		l.copyNodeSettings, l.cancelMove, l.copyWindow, l.dropUnreachable, l.addReplica, l.cancelRetirement,
-		l.movePrimaryHome, l.removeSurplus,
+		l.movePrimaryHome, l.replaceLonePrimary, l.removeSurplus,
 	}
 	if !slices.ContainsFunc(finders, func(findChange func() bool) bool { return findChange() }) {
 		l.awaitRemovals()
@@ -274,6 +274,28 @@ func (l *logPlanner) movePrimaryHome() bool {
 		l.recordWait(false, "an active, reachable and sync_eligible replica in home site %s", l.view.Placement.HomeSite)
 	}
 	return false
+}
+
+// replaceLonePrimary requests the switchover that a primary without a synchronous standby needs before it can give up its role.
+func (l *logPlanner) replaceLonePrimary() bool {
+	isSuccessor := func(member *topology.Member) bool {
+		node := l.cluster.FindNode(member.Name)
+		return node != nil && node.SyncEligible && !member.Retiring && !slices.Contains(l.surplus, member)
+	}
+	primary := l.getPrimary()
+	if l.view.Policy.SyncStandbys > 0 || isSuccessor(primary) {
+		return false
+	}
+	if l.view.SwitchoverTarget != 0 {
+		l.recordWait(false, "the switchover to %s", l.view.FindMember(l.view.SwitchoverTarget).Name)
+		return false
+	}
+	candidates := slices.Concat(l.listSuccessors(&l.view.Configuration, l.view.Placement.HomeSite), l.view.ListMembersInOrder())
+	return slices.ContainsFunc(candidates, func(member *topology.Member) bool {
+		return l.isUsable(member) && isSuccessor(member) && l.propose(topology.Change{
+			Kind: topology.KindRequestSwitchover, Name: member.Name, Reason: primary.Name + " is to give up the primary's role",
+		})
+	})
 }
 
 // listSuccessors returns the members in site that could lead the log now.

@@ -7,14 +7,28 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-var errNoSuccessor = Refuse("the primary hands over only to a synchronous standby, and sync_standbys is 0; run `epochlog policy set sync_standbys 1` first")
+var errNoSuccessor = Refuse("the primary has no synchronous standby to hand over to, because sync_standbys is 0; " +
+	"run `epochlog switchover --to NAME` first")
+
+// CountSyncStandbys returns how many standbys belong in a commit set whose first standby is first. That is
+// sync_standbys, but the target of a switchover always enters, since only a synchronous standby can take over.
+func (c *Configuration) CountSyncStandbys(first ids.MemberID) int {
+	if c.SwitchoverTarget != 0 && first == c.SwitchoverTarget {
+		return max(1, c.Policy.SyncStandbys)
+	}
+	return c.Policy.SyncStandbys
+}
 
 // setCommitSet accepts the current set too: the primary commits that empty
 // change to learn that an earlier proposal can no longer be applied. A member that
 // is on its way out may still renew its boot ID, since it may have no replacement.
 func setCommitSet(c *Configuration, change Change) error {
 	proposed := change.CommitSet
-	if len(proposed) != c.Policy.SyncStandbys+1 && !slices.Equal(proposed, c.CommitSet) {
+	standbyCount := c.Policy.SyncStandbys
+	if len(proposed) > 1 {
+		standbyCount = c.CountSyncStandbys(proposed[1].Member)
+	}
+	if len(proposed) != standbyCount+1 && !slices.Equal(proposed, c.CommitSet) {
 		return Refuse("commit_set has %d entries, but sync_standbys = %d needs %d", len(proposed), c.Policy.SyncStandbys, c.Policy.SyncStandbys+1)
 	}
 	if proposed[0] != c.Primary() {
@@ -74,8 +88,6 @@ func requestSwitchover(c *Configuration, change Change) error {
 		return nil
 	case target.ID == c.Primary().Member || target.ID == c.SwitchoverTarget:
 		return ErrAlreadyDone
-	case c.Policy.SyncStandbys == 0:
-		return errNoSuccessor
 	case !target.CanEnterCommitSet():
 		return Refuse("%s cannot become primary: it must be active, sync_eligible and not retiring", target.Name)
 	}
@@ -95,7 +107,7 @@ func (c *Configuration) chooseSwitchoverTarget(name string) (*Member, error) {
 			return member, nil
 		}
 	}
-	return nil, Refuse("the primary has no synchronous standby that can take over")
+	return nil, Refuse("the primary has no synchronous standby that can take over; name a standby with --to")
 }
 
 func cancelSwitchover(c *Configuration, _ Change) error {
@@ -104,7 +116,7 @@ func cancelSwitchover(c *Configuration, _ Change) error {
 }
 
 func (c *Configuration) clearUnusableSwitchoverTarget() {
-	if target := c.FindMember(c.SwitchoverTarget); target == nil || !target.CanEnterCommitSet() || c.Policy.SyncStandbys == 0 {
+	if target := c.FindMember(c.SwitchoverTarget); target == nil || !target.CanEnterCommitSet() {
 		c.SwitchoverTarget = 0
 	}
 }

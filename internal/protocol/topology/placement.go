@@ -113,16 +113,15 @@ func (c *Cluster) CountEligibleNodes() (count int) {
 
 // CheckNodeMayGo refuses to let the node name leave, or lose its sync_eligible, if no move could take it out of the
 // log's commit set. eligibleCount is the CountEligibleNodes that remains.
-func (c *Configuration) CheckNodeMayGo(name string, eligibleCount int) error {
+func (c *Configuration) CheckNodeMayGo(name string, eligibleCount int, isReachable bool) error {
 	switch syncStandbys := c.Policy.SyncStandbys; {
 	case eligibleCount <= syncStandbys:
 		return Refuse("without %s, %d sync_eligible data nodes would remain, but the primary and sync_standbys = %d of log %s need %d; "+
 			"add a standby, or run `epochlog policy set --log %[4]s sync_standbys COUNT` first",
 			name, eligibleCount, syncStandbys, c.Name, syncStandbys+1)
-	case syncStandbys == 0 && c.getMemberName(c.Primary().Member) == name:
-		return Refuse("%s is the primary of log %s, which has no synchronous standby to hand over to; "+
-			"run `epochlog policy set --log %[2]s sync_standbys 1` first; if %[1]s is lost for good, `epochlog status --log %[2]s` "+
-			"names the override that replaces it", name, c.Name)
+	case syncStandbys == 0 && !isReachable && c.getMemberName(c.Primary().Member) == name:
+		return Refuse("%s is unreachable, and is the primary of log %s, which has no synchronous standby to take over; start %[1]s, "+
+			"or if it is lost for good, run the override that `epochlog status --log %[2]s` names", name, c.Name)
 	}
 	return nil
 }
