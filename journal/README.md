@@ -225,6 +225,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A member with an emptied disk counted as an intact copy beside a damaged log](bugs/bug-emptied-disk-replaces-damaged-log.md)
 - [A restarted node took an emptied store for the wrong one](bugs/bug-emptied-store-refused.md)
 - [A member that had stayed empty passed for one that had lost its disk](bugs/bug-empty-account-passes-for-a-lost-disk.md)
+- [A forwarded read of a named log asked for `default`](bugs/bug-forwarded-read-asks-for-default.md)
 - [A log without segments refused its store after a loss of documents](bugs/bug-empty-log-refuses-its-store.md)
 - [`status` advised retiring a node that needed only a current list of witnesses](bugs/bug-empty-node-gets-wrong-advice.md)
 - [An equal checkpoint admitted a diverged copy (partly open)](bugs/bug-equal-checkpoint-admits-copy.md)

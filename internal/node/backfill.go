@@ -66,9 +66,7 @@ func (r *Replica) runTransfer(started replication.Transfer) {
 	if started.Archive != nil {
 		err = started.Archive.SendSegments(ctx, &started.Request, h.readLimits.ArchiveBudget, write)
 	} else {
-		request := started.Request
-		request.Log = r.linkEnd.Log
-		err = h.fetchFrames(ctx, started.Source.Endpoint, &request, started.Transfer, wire.TypeSegmentData, func(body []byte) error {
+		err = r.fetchFrames(ctx, started.Source.Endpoint, started.Request, started.Transfer, wire.TypeSegmentData, func(body []byte) error {
 			data, err := wire.ParseSegmentData(body)
 			if err != nil {
 				return err
@@ -91,7 +89,8 @@ func (r *Replica) yieldToShipping(ctx context.Context) {
 
 // FetchRecords implements reads.Replica.
 func (r *Replica) FetchRecords(ctx context.Context, forward history.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error {
-	return r.host.fetchFrames(ctx, forward.Holder, &wire.Fetch{Log: request.Log, Member: forward.Member, Read: &request}, nil, wire.TypeReadData, func(body []byte) error {
+	request.Log = r.GetLogID()
+	return r.fetchFrames(ctx, forward.Holder, wire.Fetch{Member: forward.Member, Read: &request}, nil, wire.TypeReadData, func(body []byte) error {
 		if len(body) == 0 {
 			return handle(nil) // It is a keepalive.
 		}
@@ -138,7 +137,12 @@ func (c *idleConnections) take(matches func(*idleConnection) bool) (conn *transp
 }
 
 // fetchFrames sends request to a member, and passes the body of each frame of its answer to handle. stripe is nil for a read.
-func (h *Host) fetchFrames(ctx context.Context, peer wire.Endpoint, request *wire.Fetch, stripe *backfill.Transfer, expected wire.Type, handle func(body []byte) error) (err error) {
+// It sets request.Log itself, because a caller that omitted it would get the records of `default`.
+func (r *Replica) fetchFrames(
+	ctx context.Context, peer wire.Endpoint, request wire.Fetch, stripe *backfill.Transfer, expected wire.Type, handle func(body []byte) error,
+) (err error) {
+	h := r.host
+	request.Log = r.GetLogID()
 	// Nearby, a new connection costs a stripe of history nothing, and gives the few transfers another path.
 	isReused := stripe != nil && !stripe.IsDiskBound()
 	conn := h.idleFetchConnections.take(func(idle *idleConnection) bool { return isReused && idle.peer == peer })
@@ -160,7 +164,7 @@ func (h *Host) fetchFrames(ctx context.Context, peer wire.Endpoint, request *wir
 			_ = conn.Close()
 		}
 	})
-	err = receiveAnswer(conn, request, expected, handle)
+	err = receiveAnswer(conn, &request, expected, handle)
 	stop()
 	if close(isRead); err == nil && isReused {
 		h.idleFetchConnections.put(peer, conn)

@@ -33,17 +33,14 @@ func createLogWithLastCopy(t *testing.T, cluster *clustertest.Cluster, replicas 
 		_, err := writer.Append(cluster.NewContext(), records...)
 		require.NoError(t, err)
 	}
-	for _, member := range getConfiguration(cluster, "orders").Members {
+	orders.AwaitStatus("only "+keeper+" has the first record", func(status *admin.Status) bool {
+		return !slices.ContainsFunc(status.Members, func(member admin.MemberStatus) bool {
+			return member.FirstOffset == nil || (*member.FirstOffset == 0) != (member.Name == keeper)
+		})
+	})
+	for _, member := range getConfiguration(cluster, "orders").Members { // The others pass the read on to keeper.
 		clustertest.WaitUntil(t, func() error {
-			if member.Name == keeper {
-				return findReadProblem(cluster.NewContext(), writer, "orders", keeper, historyRecordCount)
-			}
-			reader := writer.NewReader(client.ReadOptions{Node: member.Name})
-			defer reader.Close()
-			if record, err := reader.Next(cluster.NewContext()); err != nil || record.Offset == 0 {
-				return fmt.Errorf("%s has not released its first record; the error is %w", member.Name, err)
-			}
-			return nil
+			return findReadProblemFrom(cluster.NewContext(), writer, "orders", member.Name, new(client.Offset(0)), historyRecordCount)
 		})
 	}
 	return keeper

@@ -83,9 +83,14 @@ func getConfiguration(cluster *clustertest.Cluster, name string) *topology.View 
 
 // findReadProblem returns an error unless node serves exactly the first count records of the log name.
 func findReadProblem(ctx context.Context, root *client.Client, name, node string, count int) error {
+	return findReadProblemFrom(ctx, root, name, node, nil, count)
+}
+
+// findReadProblemFrom takes client.ReadOptions.From. With an offset, node may pass the read on to another member.
+func findReadProblemFrom(ctx context.Context, root *client.Client, name, node string, from *client.Offset, count int) error {
 	log := root.Log(name)
 	defer log.Close()
-	reader := log.NewReader(client.ReadOptions{Node: node})
+	reader := log.NewReader(client.ReadOptions{Node: node, From: from})
 	defer reader.Close()
 	for offset := 0; ; offset++ {
 		record, err := reader.Next(ctx)
