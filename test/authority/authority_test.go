@@ -165,7 +165,11 @@ func (s *sender) sendEverything(t *testing.T, to wire.Endpoint, forger *forger, 
 		}
 		for _, message := range messages {
 			replies, _ := s.exchangeFrames(t, to, service, message)
-			if slices.ContainsFunc(replies, func(reply wire.Type) bool { return reply != wire.TypeKeepalive && reply != wire.TypeAnnounce }) {
+			harmless := []wire.Type{wire.TypeKeepalive, wire.TypeAnnounce}
+			if _, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat { // Its echo is the keepalive of a connection with idle logs.
+				harmless = append(harmless, wire.TypeHeartbeat)
+			}
+			if slices.ContainsFunc(replies, func(reply wire.Type) bool { return !slices.Contains(harmless, reply) }) {
 				t.Errorf("service %s of %s answered %T with the frame types %v", service, to.Name, message, replies)
 			}
 		}

@@ -98,7 +98,7 @@ func TestDevClusterReopensItsData(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.expectStatus(1, "epochlog dev up", "", "dev kill main-1")
-	s.expectStatus(1, "birchmoor, small or a file", "", "dev up --detach --topology smal")
+	s.expectStatus(1, "birchmoor, estate, small or a file", "", "dev up --detach --topology smal")
 	s.run("", "dev up --detach --topology small --history-bytes 16MiB")
 	s.run("first\n", "append")
 	if output := s.run("", "dev add east-2 --site east"); strings.Contains(output, "bundle") {
