@@ -84,6 +84,16 @@ func (f *fixture) startManualRecovery(backup, name, settings string, hasManifest
 	return f.startServer(name, synchronousSetting)
 }
 
+// takeBackupBesideCommits gives a recovery that stops at the backup's end a commit with which to prove its lineage.
+// On an idle database, that depends on whether the receiver's marker precedes the end.
+func (s *server) takeBackupBesideCommits(name string) {
+	finished := s.startCommit(fmt.Sprintf(`DO $$ BEGIN WHILE to_regclass('after_%s') IS NULL LOOP
+		SET LOCAL synchronous_commit = local; PERFORM pg_current_xact_id(), pg_sleep(0.005); COMMIT; END LOOP; END $$`, name))
+	s.takeBackup(name)
+	s.execute(fmt.Sprintf("CREATE TABLE after_%s ()", name))
+	require.NoError(s.t, <-finished)
+}
+
 func TestPostgresRecoveryIgnoresOrRefusesAnInheritedTarget(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"time", "name", "immediate", "timeline"} {
@@ -92,7 +102,7 @@ func TestPostgresRecoveryIgnoresOrRefusesAnInheritedTarget(t *testing.T) {
 			f := newFixture(t, nil)
 			primary, receiver := f.startPrimary()
 			primary.execute("INSERT INTO commits VALUES (1)")
-			primary.takeBackup("backup")
+			primary.takeBackupBesideCommits("backup")
 			formatTarget := func(source *server) string {
 				source.execute("SELECT pg_create_restore_point('point')")
 				return map[string]string{
@@ -108,7 +118,7 @@ func TestPostgresRecoveryIgnoresOrRefusesAnInheritedTarget(t *testing.T) {
 			fork := f.startManualRecovery("backup", "fork", target, false).awaitWritable()
 			receiver = f.startReceiver(fork, "--allow-fork")
 			fork.execute("INSERT INTO commits VALUES (2)")
-			fork.takeBackup("later")
+			fork.takeBackupBesideCommits("later")
 			fork.execute("INSERT INTO commits VALUES (3)")
 			target = formatTarget(fork)
 			fork.execute("INSERT INTO commits VALUES (4)")
