@@ -56,6 +56,8 @@ type committer struct {
 	ready     replication.Ready
 	// awaitedCount is the number of replicas that commits wait for.
 	awaitedCount int
+	// deferrableCount is the number of replicas with deferrable work.
+	deferrableCount int
 	// stalledCount is the number of replicas whose backlog is stalled.
 	stalledCount int64
 	ticker       *time.Timer
@@ -130,7 +132,7 @@ func (h *Host) commit() {
 		}
 	}
 	h.active = slices.DeleteFunc(h.active, func(r *Replica) bool {
-		interval := r.core.GetTickInterval()
+		interval := r.getTickInterval()
 		if interval < r.tickInterval {
 			r.scheduleTick(now, replication.TickInterval)
 		}
@@ -148,12 +150,19 @@ func (r *Replica) processOutput(now time.Time) {
 	r.dispatch(now, &h.ready)
 	h.hostCore.HandleOutput(now, r.opened, &h.ready)
 	h.ready.Reset()
-	isAwaited := r.core.IsAwaited() && !r.core.IsQuiescent() // Otherwise each burst of heartbeats starts busy-polling.
-	if isAwaited && !r.isAwaited {
-		r.isAwaited, h.awaitedCount = true, h.awaitedCount+1
-	} else if !isAwaited && r.isAwaited {
-		r.isAwaited, h.awaitedCount = false, h.awaitedCount-1
+	// If a quiescent replica counted, each burst of heartbeats would start busy-polling.
+	setCounted(&h.awaitedCount, &r.isAwaited, r.core.IsAwaited() && !r.core.IsQuiescent())
+	setCounted(&h.deferrableCount, &r.isDeferrable, r.core.HasOnlyDeferrableWork())
+}
+
+// setCounted sets flag to value. count is the number of such flags that are true.
+func setCounted(count *int, flag *bool, value bool) {
+	if value && !*flag {
+		*count++
+	} else if !value && *flag {
+		*count--
 	}
+	*flag = value
 }
 
 // runEvents returns a time that no event precedes.

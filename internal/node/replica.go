@@ -46,6 +46,8 @@ type Replica struct {
 	isActive bool
 	// isAwaited is true while committer.awaitedCount includes it.
 	isAwaited bool
+	// isDeferrable is true while committer.deferrableCount includes it.
+	isDeferrable bool
 	// isViewStale is true after an event that may have changed what can be read.
 	isViewStale bool
 	// timerIndex is its index in committer.timers, or -1.

@@ -26,6 +26,18 @@ func getTickPause(replicaCount int, duration time.Duration) time.Duration {
 	return min(tickPauseFactor*duration, maxTickPause)
 }
 
+// maxFullRateCount is the most replicas with deferrable work that a host ticks at the full rate. See journal/cold-start.md.
+const maxFullRateCount = 64
+
+// getTickInterval also decides whether each round visits the replica.
+func (r *Replica) getTickInterval() time.Duration {
+	interval := r.core.GetTickInterval()
+	if r.isDeferrable && r.host.deferrableCount > maxFullRateCount {
+		return max(interval, replication.IdleTickInterval)
+	}
+	return interval
+}
+
 // startTicker starts the one timer of all replicas.
 func (h *Host) startTicker() {
 	// At most one tick is queued. Otherwise ticks that take longer than their interval make each round longer than the last.
@@ -65,7 +77,7 @@ func (h *Host) tickReplicas(now time.Time) (replicaCount int) {
 		r.startEvent()
 		h.hostCore.TickReplica(now, r.opened)
 		r.noteLogChanges(now)
-		r.scheduleTick(now, r.core.GetTickInterval())
+		r.scheduleTick(now, r.getTickInterval())
 	}
 	h.dueReplicas = slices.Delete(due, 0, len(due))
 	if len(h.timers) > 0 {

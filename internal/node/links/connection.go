@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/poller"
@@ -178,25 +179,40 @@ func (c *connection) submit(ch *channel) {
 		c.startFrame(ch)
 		return
 	}
-	index := slices.IndexFunc(c.queue, (*channel).hasGrant)
-	if index < 0 || ch.hasGrant() {
-		index = len(c.queue)
+	index := len(c.queue)
+	if !ch.hasGrant() {
+		index = c.findFirstGranted()
 	}
 	c.queue = slices.Insert(c.queue, index, ch)
 }
 
+// findFirstGranted returns the index in the queue at which the frames with a grant begin.
+func (c *connection) findFirstGranted() int {
+	return sort.Search(len(c.queue), func(index int) bool { return c.queue[index].hasGrant() })
+}
+
 func (ch *channel) hasGrant() bool { return ch.frame != nil && ch.frame.GrantedBytes > 0 }
 
-// finishFrame runs when the sender has written a frame or failed to, and starts those that wait.
+// finishFrame runs when the sender has ended its turn, and starts those that wait.
 func (c *connection) finishFrame(now time.Time) {
-	ch := c.sending
-	if c.sending = nil; c.sendError == nil {
-		ch.reportSent()
-	} else if ch.lifetime.Err() == nil {
-		ch.fail(now, c.sendError)
+	for index, sendError := range c.sendErrors { // Whatever these send is queued, because c.sending is still set.
+		if ch := c.turn[index]; sendError == nil {
+			ch.reportSent()
+		} else if ch.lifetime.Err() == nil {
+			ch.fail(now, sendError)
+		}
 	}
+	for _, ch := range slices.Backward(c.turn[len(c.sendErrors):]) { // They return to the head of their part of the queue.
+		index := 0
+		if ch.hasGrant() {
+			index = c.findFirstGranted()
+		}
+		c.queue = slices.Insert(c.queue, index, ch)
+	}
+	c.sending, c.turn, c.sendErrors = nil, slices.Delete(c.turn, 0, len(c.turn)), c.sendErrors[:0]
 	for c.sending == nil && len(c.queue) > 0 {
-		ch, c.queue = c.queue[0], c.queue[1:]
+		ch := c.queue[0]
+		c.queue = c.queue[1:]
 		c.submit(ch)
 	}
 }

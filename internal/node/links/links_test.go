@@ -255,6 +255,49 @@ func TestCommitOvertakesQueuedLogThatNoWriteWaitsFor(t *testing.T) {
 	acceptor.requireEvents(0, "0", "2", "1")
 }
 
+func TestSmallFramesOfManyLinksShareOneTurnOfTheSender(t *testing.T) {
+	dialer, acceptor := startHosts(t)
+	var links []*replication.Link
+	var expected []string
+	for content := range 20 {
+		links, expected = append(links, dialer.dial(0, acceptor)), append(expected, fmt.Sprint(content))
+		dialer.send(links[content], content)
+	}
+	acceptor.requireEvents(0, expected...)
+	c := getChannel(links[0]).connection
+	var turnLength int
+	dialer.call(func(now time.Time) {
+		c.sending = c.heartbeat // As while the sender is busy.
+		for content, link := range links {
+			frame := newFrame(link, content)
+			frame.GrantedBytes = 1000
+			dialer.Send(now, frame)
+		}
+		c.finishFrame(now)
+		turnLength = len(c.turn)
+	})
+	require.Equal(t, "frames in the turn", turnLength, len(links))
+	acceptor.requireEvents(0, expected...)
+}
+
+func TestFramesThatMissedTheirTurnKeepTheirOrder(t *testing.T) {
+	dialer, acceptor := startHosts(t)
+	links := []*replication.Link{dialer.dial(0, acceptor), dialer.dial(0, acceptor), dialer.dial(0, acceptor), dialer.dial(0, acceptor)}
+	c := getChannel(links[0]).connection
+	dialer.call(func(now time.Time) {
+		c.sending = c.heartbeat
+		for content, grantedBytes := range []int{0, 1000, 0, 1000} {
+			frame := newFrame(links[content], content)
+			frame.GrantedBytes = grantedBytes
+			if dialer.Send(now, frame); content == 1 {
+				c.turn, c.queue = c.queue, nil
+			}
+		}
+		c.finishFrame(now)
+	})
+	acceptor.requireEvents(0, "0", "2", "1", "3")
+}
+
 func TestMalformedFrameEndsEveryLinkOfItsConnection(t *testing.T) {
 	dialer, acceptor := startHosts(t)
 	conn, err := dialer.Dialer.Dial(t.Context(), acceptor.endpoint, wire.ServiceReplication)

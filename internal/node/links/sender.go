@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/node/frames"
 	"github.com/epochlog/epochlog/internal/node/traffic"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -20,14 +21,20 @@ const (
 	maxInlineSendBytes = 64 << 10
 	// maxFramesPerTurn bounds what the other links of a connection wait for.
 	maxFramesPerTurn = 4
+	// Frames of up to maxFollowerBytes of log follow another in its turn, for up to maxFollowerTime. With one
+	// frame for each round of the committer, the time for N logs would be quadratic. See journal/cold-start.md.
+	maxFollowerBytes = 1 << 10
+	maxFollowerCount = 256
+	maxFollowerTime  = 5 * time.Millisecond
 )
 
 // sender belongs to a goroutine of the connection while connection.sending is set, and otherwise to the committer.
 type sender struct {
 	// work is nil until that goroutine runs. True asks it only to finish what the committer has started.
 	work chan bool
-	// sendError is the result of its last frame.
-	sendError error
+	// turn holds connection.sending and its followers, and sendErrors the result of each that the goroutine has reached.
+	turn       []*channel
+	sendErrors []error
 	// selected is the link of the last frame.
 	selected wire.LinkSelect
 	buffer   []byte
@@ -70,22 +77,42 @@ func (c *connection) handOver(ch *channel, isStarted bool) {
 		c.work = make(chan bool, 1)
 		c.hub.Start(c.runSender)
 	}
+	c.turn = append(c.turn, ch)
+	for len(c.queue) > 0 && len(c.turn) <= maxFollowerCount && c.queue[0].mayFollow() {
+		c.turn, c.queue = append(c.turn, c.queue[0]), c.queue[1:]
+	}
 	c.work <- isStarted
+}
+
+// mayFollow reports whether the channel has a small frame that needs no further grant.
+func (ch *channel) mayFollow() bool {
+	frame := ch.frame
+	return frame != nil && ch.isNumbered &&
+		frame.Limit <= frame.Cursor+ids.Position(min(cmp.Or(frame.GrantedBytes, maxFollowerBytes), maxFollowerBytes))
 }
 
 func (c *connection) runSender() {
 	for finishFrame := c.finishFrame; ; c.hub.Post(finishFrame) {
 		select {
 		case isStarted := <-c.work:
-			if c.sendError = nil; isStarted {
-				_, err := c.Write(nil)
-				c.checkWrite(err)
-			} else {
-				c.sendError = c.sendBacklog(c.sending)
-			}
+			c.sendTurn(isStarted)
 		case <-c.lifetime.Done():
 			return
 		}
+	}
+}
+
+func (c *connection) sendTurn(isStarted bool) {
+	var sendError error
+	if isStarted {
+		_, err := c.Write(nil)
+		c.checkWrite(err)
+	} else {
+		sendError = c.sendBacklog(c.turn[0])
+	}
+	c.sendErrors = append(c.sendErrors, sendError)
+	for startedAt := time.Now(); len(c.sendErrors) < len(c.turn) && time.Since(startedAt) < maxFollowerTime; {
+		c.sendErrors = append(c.sendErrors, c.sendBacklog(c.turn[len(c.sendErrors)]))
 	}
 }
 

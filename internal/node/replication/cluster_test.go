@@ -87,6 +87,15 @@ func TestOnlyAnEpochOfTheLogEndsAProposal(t *testing.T) {
 	require.Equal(t, "whether writes wait for the candidate after a log epoch", isAwaited(), false)
 }
 
+func TestBlockedPrimaryHasOnlyDeferrableWorkUntilAnAppendWaits(t *testing.T) {
+	f := newHostFixture(t)
+	require.Equal(t, "the result before it leads", f.HasOnlyDeferrableWork(), false)
+	f.answerPoll(new(f.view))
+	require.Equal(t, "the result while it waits for its standby", f.HasOnlyDeferrableWork(), true)
+	f.Submit(f.now, &Request{})
+	require.Equal(t, "the result with a deferred append", f.HasOnlyDeferrableWork(), false)
+}
+
 func TestReopenedReplicaDoesNotResumeItsTerm(t *testing.T) {
 	f := newHostFixture(t)
 	f.answerPoll(new(f.view))

@@ -222,6 +222,14 @@ func (n *Node) GetTickInterval() time.Duration {
 	}
 }
 
+// HasOnlyDeferrableWork reports whether the node is a busy primary for which no request waits: it refuses
+// writes, or has had none in its term. IdleTickInterval then only delays that work.
+func (n *Node) HasOnlyDeferrableWork() bool {
+	p := n.primary
+	return p != nil && (!p.maySequence || p.sequencer.end.Offset == p.startOffset) && p.sequencer.isBatchEmpty() &&
+		len(p.deferred) == 0 && len(p.limiter.queue) == 0 && p.barriers.IsEmpty() && n.GetTickInterval() == TickInterval
+}
+
 func (n *Node) detectLocalPause(now time.Time) {
 	if now.Sub(n.tickedAt) > localPauseThreshold {
 		n.resumedAt = now
