@@ -16,6 +16,7 @@ has the current figures.
 | [many-logs-interfaces](many-logs-interfaces.md) | How are the cluster's record, a log's record and a node's metadata kept apart, and what remains for many logs? |
 | [host-state-machine](host-state-machine.md) | Who speaks to the witnesses for a node's logs, and when is a replica created, stopped or deleted? |
 | [quiescence](quiescence.md) | What does an idle log cost, and how does it stay fresh without messages? |
+| [cold-start](cold-start.md) | Why does a cluster collapse when thousands of logs wake at once? |
 - [Limits for one log: `max_write_rate` and `max_bytes`](log-quotas.md)
 | [log-quotas](log-quotas.md) | How do `max_write_rate` and `max_bytes` limit one log, and what counts against them? |
 | [many-logs-commands](many-logs-commands.md) | How does a command or an HTTP request reach one log of many, and never the wrong one? |

@@ -66,7 +66,7 @@ busy-polling (24%), polling the sockets (14%), the collector (13%) and `Store.Ma
 
 - **Creating 3,000 logs at once still overloads three cores for good**, while twelve batches of 250 take 41 to 49 s. A primary that refuses writes ticks
   every 10 ms, those ticks were two thirds of the profile, and the nodes then answer no probe in time. A budget for ticks is no safe cure by itself:
-  a gap of 100 ms counts as a pause of the process, and would forgive a frozen standby.
+  a gap of 100 ms counts as a pause of the process, and would forgive a frozen standby. [Cold start](cold-start.md) continues from here.
 - A log with an archive ticks once a second, because its worker polls for its turn. It also keeps the 32 KiB queue.
 - While a node is down, each primary with a replica there dials it by itself, and ticks every 200 ms.
 - A linearizable query wakes all links for 250 ms. One shared heartbeat could answer it.
