@@ -33,7 +33,8 @@ On four of those cores, one `log create` of 3,000 logs ended after 2,000, becaus
 ## What failed
 
 - **One system call for the small frames of a whole round** gained nothing: 20.6 s against 20.4 on seven cores, and 1,438 logs against 1,905 after 61 s on three. It was removed.
-- **Sending a backlog of repeated proposals to one witness**, with a cheaper sort of the waiting logs, gained nothing on `estate`: 2,242 logs after 82 s, against 2,116 after 90. It was removed.
+- **Sending a backlog of repeated proposals to one witness**, with a cheaper sort of the waiting logs, gained nothing on `estate`: 104 s against 96. It was removed.
+  With that build, all logs were writable 14 s after one node was killed, about a minute after the cold start had ended and beside two test runs.
 - The first guess was the nodes' ticks. The witnesses' leader saturated first.
 
 ## Left
