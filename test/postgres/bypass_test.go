@@ -156,6 +156,10 @@ func TestPostgresFenceSeesAStandbyThatTakesTheReceiversName(t *testing.T) {
 			primary.execute("CREATE TABLE commits (id bigint)")
 			primary.takeBackup("standby", "--wal-method=stream")
 			f.awaitStoredText(`"started_at"`)
+			// Its first check may have preceded the saving of its backlog, and a fence refuses while that is its last report.
+			f.awaitDatabase("the receiver has verified the server", func(database *admin.DatabaseStatus) bool {
+				return database.Synchronous != nil && *database.Synchronous
+			})
 
 			// The walsender of a frozen receiver remains, and is no exception.
 			require.NoError(t, receiver.command.Process.Signal(syscall.SIGSTOP))
