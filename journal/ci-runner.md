@@ -66,3 +66,9 @@ From a cold build cache, with the Debian packages installed, `00ecd7aa` passed i
 That run scheduled from the noisy durations, which understate each job's cores, so its `headroom` of 1.5 was about 1.2 by the durations that it measured. Twelve minutes would need about 1.05, with the cores saturated,
 which is the condition under which the loaded clusters failed above. A refused correct commit costs more than two minutes, so the plan has the measured durations and 1.4.
 The goal needs about 2,000 CPU seconds less. The 30 scenario seeds are the largest part, and the package, the linters and the witness's tests under the race detector take about 500 each.
+
+## After many logs
+
+The tests of many logs and of backups have no measured durations yet, and with a `headroom` of 1.4 the load average reached 188. A run took 17 minutes, and two in a row each failed one race test of the fence.
+Both times the fence refused as unverified, because the log had not saved the receiver's backlog within the check's timeout. One test lacked a wait. The other writes 60 MB during its fences, so it needs throughput, and now runs alone.
+The `headroom` is 1.9 until the durations are measured again; no whole run has been timed with it.
