@@ -125,15 +125,20 @@ func (s *Server) startProxy(t testing.TB) {
 		Rewrite:      func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = target.Scheme, target.Host }, // The signature covers Host.
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) },
 	}
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if fault := s.fault.Load(); fault != nil && *fault != nil {
 			(*fault)(writer, request, forwarder)
 		} else {
 			forwarder.ServeHTTP(writer, request)
 		}
 	}))
+	// A closed connection does not cancel a request whose body is unread, so a fault that hangs would block Close.
+	ctx, cancel := context.WithCancel(context.Background())
+	proxy.Config.BaseContext = func(net.Listener) context.Context { return ctx }
+	proxy.Start()
 	s.Endpoint = proxy.URL
 	t.Cleanup(func() {
+		cancel()
 		proxy.CloseClientConnections()
 		proxy.Close()
 		transport.CloseIdleConnections()
