@@ -292,6 +292,8 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The journal's replay ended before an acknowledged record](bugs/bug-journal-generation-reused.md)
 - [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
 - [The copy of a large batch timed out although its source was sending](bugs/bug-large-batch-times-out.md)
+- [Nodes released an idle log on a stale listing](bugs/bug-idle-log-released-on-a-stale-listing.md)
+- [A hung S3 fault blocked a test's cleanup](bugs/bug-hung-s3-fault-blocks-the-test-cleanup.md)
 - [A node released the last copy after a read of its object had failed](bugs/bug-last-copy-released-after-failed-read.md)
 - [A late acknowledgement failed every test of a fast link](bugs/bug-late-acknowledgement-fails-link-test.md)
 - [`recovery_target_timeline=latest` on the command line disabled the check of a recovery's end](bugs/bug-latest-timeline-skips-end-check.md)

@@ -84,6 +84,7 @@ func (p *parameters) drawArchive(seed uint64) {
 	}
 	p.faults = slices.Concat(p.faults, drawSubset(seed, "archive faults", archiveFaultActions))
 	p.maxStoreDelay = drawElement(s.random, time.Millisecond, 50*time.Millisecond, time.Second)
+	p.auditSpacing = drawElement(s.random, 0, 0, 20*time.Second)
 }
 
 func (s *simulation) startStore() {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 // The nodes have yet to learn the agreed ID, and so replace their fingerprints with those of another proposal.
@@ -24,5 +26,23 @@ func TestNewLogUsesTheStoreAfterALossOfItsDocuments(t *testing.T) {
 		c.deleteMetadata()
 		c.runFor(until - c.now)
 		c.waitFor("a segment of the new log is archived", func() bool { return len(lab.objects.segments) > 0 })
+	})
+}
+
+func TestIdleLogIsListedBeforeItsNodesReleaseIt(t *testing.T) {
+	configure := func(p *parameters) {
+		useArchiveForever(p)
+		p.policy.History, p.auditSpacing = topology.HistoryWindow{UntilTrim: true}, time.Minute
+	}
+	runScenario(t, configure, func(c *scenario) {
+		c.saveBytes(32 << 10)
+		c.stopLoad()
+		c.runFor(15 * time.Second) // The log has had its turn.
+		lost := c.findObject(1)
+		c.deleteSegments(func(segment archive.Segment) bool { return segment.Start == lost.Start })
+		c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
+		c.waitFor("the nodes release the log", func() bool { return c.haveRunningNodesReleased(lost.End.Position) })
+		c.findObject(1)
+		c.isLoadEnabled = true
 	})
 }

@@ -53,8 +53,9 @@ func startHostShell(started *process) (err error) {
 			CreditBytes:        s.creditBytes,
 			Logger:             s.newLogger(p.host),
 		},
-		Seeds:    p.host.getSeeds(),
-		Activate: func(*hostcore.Replica) { p.hasEvents = true },
+		AuditSpacing: s.auditSpacing,
+		Seeds:        p.host.getSeeds(),
+		Activate:     func(*hostcore.Replica) { p.hasEvents = true },
 	}, logs, p.readClock())
 	p.handleCoreOutput()
 	p.repeat(replication.TickInterval, p.tickCore)

@@ -35,7 +35,7 @@ type parameters struct {
 
 	localLatency, remoteLatency time.Duration
 	syncLatency, maxWakeupDelay time.Duration
-	maxStoreDelay               time.Duration
+	maxStoreDelay, auditSpacing time.Duration
 	windowBytes                 int
 	encodesControl              bool
 	// ignoresNetworkDelay disables the network scheduler, to show that a check needs it.

@@ -110,8 +110,11 @@ type Coordinator struct {
 	lastSegment segmentAge
 	// finishedSegments holds the earlier values of lastSegment that are not archived yet.
 	finishedSegments []segmentAge
-	// writers is that of retention.Holder.
-	writers []ids.MemberID
+	// writers and isListingStale are those of retention.Holder.
+	writers        []ids.MemberID
+	isListingStale bool
+	// isAuditLate is that of the last report with an extent. It is true before the first, since the earlier uploader's may have been.
+	isAuditLate bool
 }
 
 // penalty is for how long a node ranks last after its failure at failedAt.
@@ -124,7 +127,7 @@ type penalty struct {
 func NewCoordinator(now time.Time, own *Worker, configuration *topology.Configuration) *Coordinator {
 	c := &Coordinator{
 		logger: own.logger, generation: own.report.Generation, startedAt: now,
-		extent: own.GetExtent(), penalties: map[ids.MemberID]penalty{},
+		extent: own.GetExtent(), penalties: map[ids.MemberID]penalty{}, isAuditLate: true, isListingStale: true,
 	}
 	c.followConfiguration(now, configuration)
 	if configuration.Archive.IsSuspectedMerged {
@@ -166,6 +169,8 @@ func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
 	} else if now.Sub(c.electedAt) >= retryDelay && (c.failure.Fault == "" || c.uploader == 0) { // In an outage, each keeps its turn until it has a result.
 		c.electUploader(now, cluster, candidates)
 	}
+	// In an outage the nodes rely on the last listing, or their disks would fill.
+	c.isListingStale = c.isAuditLate && c.failure.Fault == "" && (c.uploader != 0 || now.Sub(c.startedAt) < stallTimeout)
 	c.writers = nil
 	for _, candidate := range candidates {
 		if candidate.Report.Write.Fault == "" {
@@ -179,7 +184,7 @@ func (c *Coordinator) MakeOrder(cluster *Cluster, member ids.MemberID) wire.Arch
 	order := wire.ArchiveOrder{Generation: c.generation, Extent: c.extent, Held: c.held}
 	if member == c.uploader {
 		order.Assignment, order.KeepFrom, order.Epoch = c.getAssignment(), cluster.getKeepFrom(), cluster.Configuration.Epoch
-		order.Suspects, order.Recheck = c.ordered, c.recheck
+		order.Suspects, order.Recheck, order.NeedsAudit = c.ordered, c.recheck, cluster.Plan.AwaitsListing
 	}
 	return order
 }
@@ -192,6 +197,7 @@ func (c *Coordinator) observeUploader(now time.Time, report *wire.ArchiveReport)
 	}
 	previous := c.failure
 	if extent := report.Extent; extent != nil {
+		c.isAuditLate = report.IsAuditLate
 		if c.extentEpoch = max(c.extentEpoch, report.Epoch); extent != c.reportedExtent {
 			c.acceptExtent(now, extent)
 		}
@@ -310,6 +316,7 @@ func (c *Coordinator) chooseStore(now time.Time, cluster *Cluster) (id topology.
 func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last *wire.Account) retention.Holder {
 	holder := c.describeExtent(configuration, last)
 	holder.Writers, holder.Uploader, holder.Stalled = c.writers, c.uploader, c.listDoubtfulLog()
+	holder.IsListingStale = c.isListingStale && configuration.Archive.ID != ""
 	holder.Uncommitted = c.uncommitted.Subtract(c.durable)
 	unreadable := holder.Has.Intersect(c.listFailedReads(c.getCurrentExtent()))
 	holder.Has, holder.Pending = holder.Has.Subtract(unreadable), holder.Pending.Union(unreadable)

@@ -1,6 +1,9 @@
 package archiver
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A host starts at most one check, and one audit of an idle log, in each of these spacings for each store.
 const (
@@ -11,7 +14,9 @@ const (
 // Schedule makes the logs of a host take turns at their periodic requests, so that the rate of those
 // does not grow with the count of logs. It is not safe for concurrent use.
 type Schedule struct {
-	queuesByURL map[string]*storeQueues
+	// AuditSpacing replaces auditSpacing unless it is 0. With a long one, a few logs wait as thousands would.
+	AuditSpacing time.Duration
+	queuesByURL  map[string]*storeQueues
 }
 
 // storeQueues are separate for each store, so that one in an outage delays no other.
@@ -26,7 +31,7 @@ func (s *Schedule) getQueues(url string) *storeQueues {
 		s.queuesByURL = map[string]*storeQueues{}
 	}
 	if s.queuesByURL[url] == nil {
-		s.queuesByURL[url] = &storeQueues{queue{spacing: checkSpacing}, queue{spacing: auditSpacing}}
+		s.queuesByURL[url] = &storeQueues{queue{spacing: checkSpacing}, queue{spacing: cmp.Or(s.AuditSpacing, auditSpacing)}}
 	}
 	return s.queuesByURL[url]
 }

@@ -258,6 +258,7 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	if canUpload && w.uploader == nil && !w.isUploading {
 		w.uploader, w.uploadAt, w.lossCount = archive.NewUploader(w.order.Extent), time.Time{}, 0
 		w.report.Assignment, w.report.Epoch, w.report.Upload = w.order.Assignment, 0, wire.ArchiveFailure{}
+		w.report.IsAuditLate = false
 	}
 	uploader := w.uploader
 	if uploader == nil {
@@ -280,7 +281,7 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	w.segmentBytes = configuration.Policy.SegmentBytes
 	task := w.makeTask(now, local)
 	if !w.isUploading {
-		task.DefersPeriodicWork = !uploader.NeedsTurn(task) || !queues.audits.take(now, &w.auditTurn)
+		w.scheduleAudit(now, task, &queues.audits)
 	}
 	if !w.isUploading && uploader.HasWork(local.Log, task) {
 		w.isUploading = true
@@ -292,7 +293,7 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 					return uploader.Advance(access.NewUploadContext(url), handle, access.Source, task)
 				})
 			},
-			func(now time.Time, err error) { w.finishUpload(now, uploader, configuration.Epoch, err) },
+			func(now time.Time, err error) { w.finishUpload(now, uploader, task, err) },
 		})
 	} else if w.isUploading && w.awaitedSlots.Load() == nil && w.stagingCount < maxStagingCount && uploader.CanStage(local.Log, task) {
 		w.stagingCount++
@@ -305,6 +306,17 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 		})
 	}
 	return jobs
+}
+
+// scheduleAudit defers an idle log's audit until its turn, unless a release awaits it.
+func (w *Worker) scheduleAudit(now time.Time, task *archive.Task, audits *queue) {
+	task.ForcesAudit = w.order.NeedsAudit && w.report.IsAuditLate
+	if task.ForcesAudit {
+		return
+	}
+	needsTurn := w.uploader.NeedsTurn(task)
+	task.DefersPeriodicWork = !needsTurn || !audits.take(now, &w.auditTurn)
+	w.report.IsAuditLate = w.report.IsAuditLate || needsTurn && task.DefersPeriodicWork
 }
 
 func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
@@ -324,11 +336,14 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 	return task
 }
 
-func (w *Worker) finishUpload(now time.Time, uploader *archive.Uploader, epoch ids.Epoch, err error) {
+func (w *Worker) finishUpload(now time.Time, uploader *archive.Uploader, task *archive.Task, err error) {
 	if w.isUploading = false; uploader != w.uploader {
 		return
 	}
-	if w.report.Epoch, w.report.Extent, w.report.Upload = epoch, uploader.GetExtent(), describeFailure(err); err != nil {
+	if task.ForcesAudit && err == nil {
+		w.report.IsAuditLate = false
+	}
+	if w.report.Epoch, w.report.Extent, w.report.Upload = task.Epoch, uploader.GetExtent(), describeFailure(err); err != nil {
 		w.logger.Warn("cannot extend the archive", "error", err)
 		w.uploadAt, w.writeCheckAt, w.checkTurn.isUrgent = now.Add(retryDelay), time.Time{}, true
 	}

@@ -87,6 +87,8 @@ type Planner struct {
 	deletionEpoch ids.Epoch
 	// freeingUntil has the nodes that are releasing unconfirmed log for lack of space.
 	freeingUntil map[ids.MemberID]time.Time
+	// listedLimits holds the position up to which each member could release when the archive's listing was last current.
+	listedLimits map[ids.MemberID]ids.Position
 	// verificationEnd was the end of the log when the latest verification began, and unverifiedArchive is that of wire.Directory.
 	verificationEnd   ids.Point
 	unverifiedArchive ids.RangeSet
@@ -230,6 +232,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	}
 	if p.updateVerification(c); archive != nil {
 		p.holdStalledLog(c, archive.Stalled)
+		p.holdUntilListed(c, archive.IsListingStale)
 	}
 	p.updateDeletion(c, ledger)
 	p.updateFreeingNodes(c.Now)

@@ -46,6 +46,8 @@ import (
 
 // Options configures a Core.
 type Options struct {
+	// AuditSpacing is that of archiver.Schedule.
+	AuditSpacing time.Duration
 	// Replica holds the options that all replicas share. The Core sets those of each log, and those that describe the host.
 	Replica replication.Options
 	// Seeds are the witnesses of the configuration file.
@@ -126,7 +128,7 @@ func NewCore(options Options, logs []StoredLog, now time.Time) *Core {
 	c := &Core{options: options, logger: options.Replica.Logger, startedAt: now, slots: map[ids.LogID]*slot{}}
 	c.incarnations, c.cluster = map[ids.LogID]ids.Incarnation{}, logs[0].Identity.ClusterRecord
 	c.pastRemovals = logs[0].pastRemovals
-	c.options.Replica.HostStartedAt, c.options.Replica.ArchiveSchedule = now, new(archiver.Schedule)
+	c.options.Replica.HostStartedAt, c.options.Replica.ArchiveSchedule = now, &archiver.Schedule{AuditSpacing: options.AuditSpacing}
 	c.monitor = quiescence.NewMonitor(now, c.activateReplica)
 	c.options.Replica.Monitor = c.monitor
 	c.options.Replica.CountContacts = func(now time.Time) int { return c.witnesses.CountContacts(now) }

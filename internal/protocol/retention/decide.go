@@ -50,6 +50,8 @@ type Holder struct {
 	Stalled ids.RangeSet
 	// Uncommitted is the suspected log that the configuration lacks, as it does without a witness majority. Only the ledger takes it.
 	Uncommitted ids.RangeSet
+	// IsListingStale is true while the archive is reachable, and its last listing may be too old to justify a release.
+	IsListingStale bool
 	// IsLastObjectUnread is true while the archive's uploader has yet to read the object that ends at End.
 	IsLastObjectUnread bool
 	// ExpiredInheritance is the expired log of the archive's ancestors. A live one applies its own windows, so that is no loss.
@@ -118,6 +120,8 @@ type Plan struct {
 	// Unavailable is the log of a window that only a silent holder can have, and Lost what none is known to have.
 	// Both have what a member that needs a resync may have got since its account.
 	Unavailable, Lost ids.RangeSet
+	// AwaitsListing is true if a node keeps log only because of Holder.IsListingStale.
+	AwaitsListing bool
 	// awaitingRepair is the damaged log that the archive is missing, and of which an unreachable member may have an intact copy.
 	awaitingRepair ids.RangeSet
 }

@@ -158,6 +158,8 @@ type ArchiveOrder struct {
 	Recheck *ArchiveRecheck `json:"recheck,omitempty"`
 	// Held holds the suspects of all reports whose log the configuration holds, or that need no hold.
 	Held *ArchiveSuspects `json:"held,omitempty"`
+	// NeedsAudit tells the uploader that a release awaits its listing, which it must not defer.
+	NeedsAudit bool `json:"needs_audit,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -188,6 +190,8 @@ type ArchiveReport struct {
 	Progress uint64 `json:"progress,omitempty"`
 	// IsIdle is true while the uploader waits for no answer of the store, so that Progress need not change.
 	IsIdle bool `json:"idle,omitempty"`
+	// IsAuditLate is true from when the uploader has deferred a listing until it has served ArchiveOrder.NeedsAudit.
+	IsAuditLate bool `json:"audit_late,omitempty"`
 	// Read is the failure of a recent read, unless a later one succeeded.
 	Read ArchiveFailure `json:"read,omitzero"`
 	// Suspects holds the node's failed reads, until an order has them in Held and its extent in Checked.

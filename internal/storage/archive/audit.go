@@ -48,7 +48,7 @@ type suspectCheck struct {
 }
 
 func (u *Uploader) isAuditDue(task *Task) bool {
-	return !u.isSurveyed || u.branch != task.Branch.getName() || !u.description.isEqual(&task.Description) ||
+	return task.ForcesAudit || !u.isSurveyed || u.branch != task.Branch.getName() || !u.description.isEqual(&task.Description) ||
 		u.audit.isUrgent || len(u.audit.unchecked) > 0 || !slices.Equal(u.audit.ordered, task.Suspects) ||
 		!u.isDeferred(task) && task.Now.Sub(u.audit.auditedAt).Abs() >= task.AuditInterval
 }

@@ -59,9 +59,9 @@ type Task struct {
 	Recheck  wire.ArchiveRecheck
 	// AuditInterval is the period at which the store is compared with what it should have.
 	AuditInterval time.Duration
-	// DefersPeriodicWork postpones what NeedsTurn reports.
-	DefersPeriodicWork bool
-	Now                time.Time
+	// DefersPeriodicWork postpones what NeedsTurn reports. ForcesAudit makes the audit due, however recent the last one is.
+	DefersPeriodicWork, ForcesAudit bool
+	Now                             time.Time
 	// ReadClock times the reads of the source.
 	ReadClock func() time.Time
 }
