@@ -90,6 +90,7 @@ func newPolicySetCommand() *cobra.Command {
 failure_timeout belongs to the cluster. New logs start with the settings of the log 'default'.
 
   sync_standbys       synchronous standbys that must store each write
+  sync_sites          sites that must store each write; with 2, the loss of a site loses nothing
   sync_timeout        stall of a synchronous standby after which writes are refused
   failure_timeout     silence after which a witness finds the primary unreachable
   history_bytes       keep this much log

@@ -59,6 +59,7 @@ type policyTable struct {
 	HistoryAge       duration  `toml:"history_age"`
 	HistoryUntilTrim bool      `toml:"history_until_trim"`
 	SyncStandbys     int       `toml:"sync_standbys"`
+	SyncSites        int       `toml:"sync_sites"`
 	SyncTimeout      duration  `toml:"sync_timeout"`
 	FailureTimeout   duration  `toml:"failure_timeout"`
 	MaxHoldBytes     largeSize `toml:"max_hold_bytes"`
@@ -95,7 +96,7 @@ type linkEntry struct {
 func LoadTopology(path string) (*Topology, error) {
 	defaults := topology.NewPolicy(topology.HistoryWindow{})
 	file := topologyFile{Policy: policyTable{
-		SyncStandbys: defaults.SyncStandbys, SyncTimeout: duration{defaults.SyncTimeout},
+		SyncStandbys: defaults.SyncStandbys, SyncSites: defaults.GetSyncSites(), SyncTimeout: duration{defaults.SyncTimeout},
 		FailureTimeout: duration{topology.DefaultFailureTimeout},
 		MaxHoldBytes:   largeSize{defaults.MaxHoldBytes}, MaxRecordBytes: size{defaults.MaxRecordBytes}, SegmentBytes: size{defaults.SegmentBytes},
 		WANCompression: defaults.WANCompression, SiteRelay: defaults.SiteRelay, AutomaticRelay: !defaults.ForbidsAutomaticRelay,
@@ -113,6 +114,9 @@ func (f *topologyFile) buildTopology() (*Topology, error) {
 	}
 	built := &Topology{Policy: f.Policy.buildPolicy(), FailureTimeout: f.Policy.FailureTimeout.value}
 	if err := topology.ValidateFailureTimeout(built.FailureTimeout); err != nil {
+		return nil, err
+	}
+	if err := built.Policy.SetSyncSites(f.Policy.SyncSites); err != nil {
 		return nil, err
 	}
 	for key, value := range map[string]string{

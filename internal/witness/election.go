@@ -9,7 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// Timeouts in ticks. Each election timeout is randomized up to twice its value.
+// Timeouts in ticks. Those of resetElectionTimer are randomized up to twice their value.
 const (
 	heartbeatTicks = 2
 	// electionTicks is how long a leader may be silent.
@@ -39,6 +39,19 @@ func (c *Core) resetElectionTimer(minimumTicks int) {
 	c.group.election.remainingTicks = ticks
 }
 
+// rankAsSuccessor counts the voters that campaign before this one if leader falls silent: those in the primary's site
+// come first. Turns make a split vote rare, which random timeouts do only if they take up to twice as long.
+func (c *Core) rankAsSuccessor(leader ids.WitnessID) (rank int) {
+	isInSite := c.isInPrimarySite(c.group.id)
+	for _, other := range c.getCluster().Witnesses {
+		isOtherInSite := c.isInPrimarySite(other.ID)
+		if other.ID != leader && !other.Learner && (isOtherInSite && !isInSite || isOtherInSite == isInSite && other.ID < c.group.id) {
+			rank++
+		}
+	}
+	return rank
+}
+
 func (c *Core) isInPrimarySite(id ids.WitnessID) bool {
 	witness := c.getCluster().FindWitness(id)
 	return witness != nil && witness.Site == getPrimaryMember(&c.getConfiguration().Configuration).Site
@@ -65,7 +78,8 @@ func (c *Core) observeRaftMessage(received *raftpb.Message) {
 	status, sender := c.group.node.BasicStatus(), received.GetFrom()
 	fromCandidate := received.GetType() == raftpb.MsgVote && status.GetVote() == sender
 	if received.GetTerm() == status.GetTerm() && (status.Lead == sender || fromCandidate) {
-		c.resetElectionTimer(electionTicks)
+		// The further tick lets the leases of the others end first.
+		c.group.election.remainingTicks = electionTicks + 1 + preVoteTicks*c.rankAsSuccessor(ids.WitnessID(sender))
 		c.group.election.leaseTicks = electionTicks
 	}
 }

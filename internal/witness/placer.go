@@ -224,8 +224,9 @@ func (c *Core) checkOtherLogs(next *topology.View, change *topology.Change) erro
 	if eligibleCount >= c.getCluster().CountEligibleNodes() {
 		return nil
 	}
+	siteCount, isReachable := len(topology.Placement{}.CountEligibleBySite(next.CountNodesBySite())), c.isHostReachable(change.Name)
 	for _, log := range slices.Sorted(maps.Keys(c.replica.Logs))[1:] {
-		if err := c.replica.findConfiguration(log).CheckNodeMayGo(change.Name, eligibleCount, c.isHostReachable(change.Name)); err != nil {
+		if err := c.replica.findConfiguration(log).CheckNodeMayGo(change.Name, eligibleCount, siteCount, isReachable); err != nil {
 			return err
 		}
 	}

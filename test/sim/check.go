@@ -25,6 +25,7 @@ const (
 	checkHolds        check = "holds"
 	checkHistory      check = "history"
 	checkCopies       check = "copies"
+	checkSites        check = "sites"
 	checkAnswers      check = "answers"
 	checkArchive      check = "archive"
 	checkNonMembers   check = "non-members"

@@ -201,6 +201,7 @@ func (s *logSimulation) checkCopyCount(leaving *host, next *topology.View) {
 	// uncopied[count] is the log that has fewer than count + 1 copies.
 	window := s.selectCovered(s.selectFollowed(s.getCopy(leaving)), getPolicyClaim(next))
 	window = window.Subtract(ids.NewSuffix(ids.Point{Position: s.getReplica(leaving).removalRequestedAt.saved}))
+	s.checkCopySites(leaving, next, window)
 	uncopied, reachableCount := slices.Repeat([]ids.RangeSet{window}, next.Policy.SyncStandbys+1), 0
 	for _, h := range s.listMemberHosts(next) {
 		if !findMemberAt(next, h).Retiring && s.getReplica(h).isReachableSince(s.now-minReachableAge) {

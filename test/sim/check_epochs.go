@@ -117,6 +117,7 @@ func (s *logSimulation) recordEpoch(applied *topology.View, entry topology.Histo
 	}
 	s.checkAppointment(previous, next, change)
 	s.checkMembers(previous.configuration, next, change)
+	s.checkEpochSites(previous.configuration, next, change)
 	s.epochs = append(s.epochs, &epoch{next, encodeConfiguration(next), change, s.now})
 	s.proposals = nil
 	s.updateLedger(previous.configuration, next, change)
@@ -155,7 +156,8 @@ func (s *logSimulation) checkMembers(previous, next *topology.View, change topol
 			s.fail(checkNonMembers, "%s admits %s as member %d in state %s", change.Kind, member.Name, member.ID, member.State)
 		}
 	}
-	addsOnlyTarget := len(next.CommitSet) == 2 && next.Policy.SyncStandbys == 0 && next.CommitSet[1].Member == next.SwitchoverTarget
+	addsOnlyTarget := len(next.CommitSet) == next.Policy.SyncStandbys+2 && next.Policy.SyncStandbys < next.Policy.GetSyncSites() &&
+		next.CommitSet[1].Member == next.SwitchoverTarget
 	if count := len(next.CommitSet); count != len(previous.CommitSet) && count != next.Policy.SyncStandbys+1 && !addsOnlyTarget {
 		s.fail(checkInvariant, "%s resizes the commit set to %d, and sync_standbys is %d", change.Kind, count, next.Policy.SyncStandbys)
 	}

@@ -100,7 +100,9 @@ func (a *action) MarshalText() ([]byte, error) { return []byte(a.name), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *action) UnmarshalText(name []byte) error {
-	for _, known := range slices.Concat(faultActions, archiveFaultActions, operatorActions, windowActions, logActions, logFaultActions) {
+	for _, known := range slices.Concat(
+		faultActions, archiveFaultActions, operatorActions, windowActions, logActions, logFaultActions, siteFaultActions, siteActions,
+	) {
 		if known.name == string(name) {
 			*a = known
 			return nil

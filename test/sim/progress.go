@@ -249,9 +249,13 @@ func (s *logSimulation) replaceMembers(target *host) {
 			return node.SyncEligible && !node.IsLeaving && (member == nil || !member.Retiring) && !s.hostsByAddress[node.Address].isDestroyed
 		}))
 	}
-	if isReplacing && candidateCount <= max(1, newest.Policy.SyncStandbys) {
+	site, isSiteMissing := s.findMissingSite()
+	if !isSiteMissing {
+		site = 0
+	}
+	if isSiteMissing || isReplacing && candidateCount <= max(1, newest.Policy.SyncStandbys) {
 		if s.spare == nil || s.defaultLog.findMember(s.spare) != nil {
-			s.spare = s.addHost(kindNode, fmt.Sprintf("x%d", len(s.hosts)), 0)
+			s.spare = s.addHost(kindNode, fmt.Sprintf("x%d", len(s.hosts)), site)
 		}
 		s.defaultLog.submitChange(target, topology.Change{Kind: topology.KindAddStandby, Member: s.spare.describeMember(true)})
 	}

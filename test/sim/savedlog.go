@@ -137,6 +137,7 @@ func (s *logSimulation) recordSaved(claimant *nodeShell, tip *batch) {
 			s.ledger.floor = tip.End()
 		}
 		s.checkDurability(claimant, tip)
+		s.checkSavedSites(claimant, tip)
 	} else {
 		s.count("deposed primary saved records after an override")
 	}

@@ -38,8 +38,8 @@ func (s *Selector) estimateBestDelay(incumbents []*Member) {
 	policy, fit := &s.cluster.Configuration.Policy, s.listStandbys(func(m *Member) bool { return m.fitness <= reserve })
 	slices.SortFunc(fit, func(left, right *Member) int { return cmp.Compare(left.estimateDelay(), right.estimateDelay()) })
 	s.bestDelay, s.minGain = s.primary.estimateDelay(), max(minGain, policy.SyncTimeout*2/100)
-	if count := min(len(fit), policy.SyncStandbys); count > 0 {
-		s.bestDelay = max(s.bestDelay, fit[count-1].estimateDelay())
+	if fastest, _ := s.completeSet(nil, fit, policy.SyncStandbys); len(fastest) > 0 {
+		s.bestDelay = max(s.bestDelay, fastest[len(fastest)-1].estimateDelay())
 	}
 	if len(incumbents) > 1 { // A queue on all their links is the primary's own. It would delay any set, and a warm candidate would add to it.
 		getQueueDelay := func(m *Member) time.Duration { return m.LinkDelay - m.RoundTrip }

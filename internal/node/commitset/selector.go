@@ -84,8 +84,8 @@ func (s *Selector) Select(now time.Time, cluster Cluster) (standbys []topology.P
 	if len(selected) > 0 {
 		standbyCount = cluster.Configuration.CountSyncStandbys(selected[0].Member.ID)
 	}
-	isComplete := len(selected) >= standbyCount
-	if selected = selected[:min(len(selected), standbyCount)]; !isComplete {
+	selected, isComplete := s.completeSet(nil, selected, standbyCount)
+	if !isComplete {
 		selected = nil
 	}
 	var causes []string
@@ -106,7 +106,7 @@ func (s *Selector) Select(now time.Time, cluster Cluster) (standbys []topology.P
 
 // IsStable reports whether time alone, or a contact with the witnesses, cannot change the result of the last Select.
 func (s *Selector) IsStable(now time.Time) bool {
-	hasRemoteIncumbent := slices.ContainsFunc(s.cluster.Standbys, func(m *Member) bool { return m.isIncumbent && !m.isLocal })
+	hasRemoteIncumbent := slices.ContainsFunc(s.cluster.Standbys, s.isNeedlesslyRemote)
 	return !slices.ContainsFunc(s.cluster.Standbys, func(m *Member) bool {
 		mayReturnToSite := hasRemoteIncumbent && m.isLocal && !m.isIncumbent && m.Member.CanEnterCommitSet()
 		return mayReturnToSite || m.probation > 0 || !m.droppedUntil.IsZero() || m.isUnderReview(now)
@@ -115,7 +115,7 @@ func (s *Selector) IsStable(now time.Time) bool {
 
 func (s *Selector) observeCluster(now time.Time, cluster Cluster) {
 	configuration := cluster.Configuration
-	s.cluster, s.isBlocked = cluster, len(configuration.CommitSet) <= configuration.Policy.SyncStandbys
+	s.cluster, s.isBlocked = cluster, len(configuration.CommitSet) <= configuration.Policy.SyncStandbys || configuration.LacksSyncSites()
 	s.primary.Status, s.primary.isTimed = Status{Member: configuration.FindMember(configuration.Primary().Member), FlushTime: cluster.FlushTime}, true
 	for _, m := range cluster.Standbys {
 		s.RecordFlush(now, m, m.Durable) // It may have attached since its last acknowledgement.
@@ -126,6 +126,34 @@ func (s *Selector) observeCluster(now time.Time, cluster Cluster) {
 	for _, m := range cluster.Standbys {
 		m.updateFitness(now, s.assessStandby(m), configuration.IsCandidateNeeded(m.Member.ID))
 	}
+}
+
+// completeSet returns the earliest count of candidates that meet sync_sites together with the primary and kept.
+// Every choice of standbys passes through it, so no measurement can lower the count of sites.
+func (s *Selector) completeSet(kept, candidates []*Member, count int) (added []*Member, isComplete bool) {
+	siteCount := s.cluster.Configuration.Policy.GetSyncSites()
+	if siteCount == 1 { // This runs at each tick of each log, so the default allocates nothing.
+		return candidates[:min(count, len(candidates))], len(candidates) >= count
+	}
+	covered := topology.SiteSet{s.primary.Member.Site}
+	for _, m := range kept {
+		covered = covered.With(m.Member.Site)
+	}
+	return topology.SelectAcrossSites(candidates, func(m *Member) string { return m.Member.Site }, count, covered, siteCount)
+}
+
+// isNeedlesslyRemote reports whether m is an incumbent in another site than the primary, without which the others meet sync_sites.
+func (s *Selector) isNeedlesslyRemote(m *Member) bool {
+	if !m.isIncumbent || m.isLocal {
+		return false
+	}
+	sites := append(make(topology.SiteSet, 0, 4), s.primary.Member.Site)
+	for _, other := range s.cluster.Standbys {
+		if other.isIncumbent && other != m {
+			sites = sites.With(other.Member.Site)
+		}
+	}
+	return len(sites) >= s.cluster.Configuration.Policy.GetSyncSites()
 }
 
 // listStandbys returns the standbys that match, in the order in which they could serve commits.

@@ -35,9 +35,16 @@ func (s *Selector) runTrial(now time.Time, incumbents []*Member) {
 		return !m.isIncumbent && (m.fitness <= reserve || m.fitness == lagging && mayLag)
 	})
 	for count := 1; count <= min(len(late), len(candidates)); count++ {
-		losers, winners := late[:count], candidates[:count]
-		winners[count-1].warmUntil = now.Add(candidateTimeout)
-		next := slices.DeleteFunc(slices.Concat(incumbents, winners), func(m *Member) bool { return slices.Contains(losers, m) })
+		losers := late[:count]
+		kept := slices.DeleteFunc(slices.Clone(incumbents), func(m *Member) bool { return slices.Contains(losers, m) })
+		winners, isComplete := s.completeSet(kept, candidates, count)
+		if !isComplete {
+			continue
+		}
+		for _, m := range winners {
+			m.warmUntil = now.Add(candidateTimeout)
+		}
+		next := slices.Concat(kept, winners)
 		var faults []string
 		for _, m := range losers {
 			faults = append(faults, s.findFault(now, m, next, count))
@@ -130,9 +137,9 @@ func (s *Selector) isFaultLasting(now time.Time, m *Member, incumbents []*Member
 	return excess >= excessRatio*maxStall || excess >= maxStall && s.measureExcess(m, m.getMedian()) > 0
 }
 
-// returnToSite prefers a local standby to a remote incumbent, if it is as fast.
+// returnToSite prefers a local standby to a remote incumbent, if it is as fast and sync_sites allows that.
 func (s *Selector) returnToSite(now time.Time, incumbents []*Member) {
-	remote := slices.DeleteFunc(slices.Clone(incumbents), func(m *Member) bool { return m.isLocal || m.fitness != ready })
+	remote := slices.DeleteFunc(slices.Clone(incumbents), func(m *Member) bool { return !s.isNeedlesslyRemote(m) || m.fitness != ready })
 	if len(remote) == 0 {
 		return
 	}

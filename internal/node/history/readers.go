@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,8 +11,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// MayLeave needs sync_standbys + 1 verified copies of a retiring member's log, so only that many members are asked to read each range.
-// This file only chooses them: what counts is what the members report. See journal/retirement-readers.md.
+// MayLeave needs sync_standbys + 1 verified copies of a retiring member's log in sync_sites sites, so only that many members
+// are asked to read each range. This file only chooses them: what counts is what the members report.
+// See journal/retirement-readers.md.
 
 const (
 	// readerTimeout is for how long a reader may finish no step, or trail the fastest by maxReaderSlowdown, before another is asked too.
@@ -47,23 +49,23 @@ func (p *Planner) assignReaders(c *Cluster, retired ids.RangeSet) {
 	slices.SortStableFunc(holders, func(left, right *retention.Assignment) int {
 		return cmp.Compare(p.rankReader(c, left.Member), p.rankReader(c, right.Member))
 	})
-	shortage := newCopyShortage(retired, c.Configuration.Policy.SyncStandbys+1)
+	shortage := copyShortage{configuration: c.Configuration, log: retired, siteCopies: map[string]ids.RangeSet{}}
 	isCounted := func(member ids.MemberID) bool {
 		return c.Configuration.FindMember(member).State == topology.StateActive
 	}
 	for _, holder := range holders {
 		if isCounted(holder.Member) {
-			shortage.addCopy(holder.Has.Subtract(p.findUnverified(c, holder.Member, p.readersEpoch)))
+			shortage.addCopy(holder.Member, holder.Has.Subtract(p.findUnverified(c, holder.Member, p.readersEpoch)))
 		}
 	}
 	for _, holder := range holders {
 		r := p.readers[holder.Member]
-		if r.ranges = shortage.getLackingLog(); c.Configuration.FindMember(holder.Member).History != nil {
+		if r.ranges = shortage.selectLackingLog(holder.Member); c.Configuration.FindMember(holder.Member).History != nil {
 			r.ranges = retired // Its window may be the only one that takes over from the retiring member's.
 		}
 		r.unread = r.ranges.Intersect(holder.Has).Intersect(p.findUnverified(c, holder.Member, p.readersEpoch))
 		if isCounted(holder.Member) && !r.isSlow {
-			shortage.addCopy(r.unread)
+			shortage.addCopy(holder.Member, r.unread)
 		}
 	}
 }
@@ -115,18 +117,22 @@ func (r *reader) measureRate() float64 {
 	return float64(r.readBytes) / max(r.readTime, time.Second).Seconds()
 }
 
-// copyShortage holds at each index the log that has at most that many copies.
-type copyShortage []ids.RangeSet
-
-func newCopyShortage(log ids.RangeSet, copyCount int) copyShortage {
-	return slices.Repeat(copyShortage{log}, copyCount)
+// copyShortage counts the copies of log.
+type copyShortage struct {
+	configuration *topology.Configuration
+	log           ids.RangeSet
+	copies        []ids.RangeSet
+	siteCopies    map[string]ids.RangeSet
 }
 
-func (s copyShortage) addCopy(copied ids.RangeSet) {
-	for index := len(s) - 1; index > 0; index-- {
-		s[index] = s[index].Subtract(copied).Union(s[index-1])
-	}
-	s[0] = s[0].Subtract(copied)
+func (s *copyShortage) addCopy(member ids.MemberID, copied ids.RangeSet) {
+	site := s.configuration.FindMember(member).Site
+	s.copies, s.siteCopies[site] = append(s.copies, copied), s.siteCopies[site].Union(copied)
 }
 
-func (s copyShortage) getLackingLog() ids.RangeSet { return s[len(s)-1] }
+// selectLackingLog returns the log for which a copy on member would count.
+func (s *copyShortage) selectLackingLog(member ids.MemberID) ids.RangeSet {
+	policy, site := &s.configuration.Policy, s.configuration.FindMember(member).Site
+	inFewSites := topology.SelectUnderreplicated(s.log, slices.Collect(maps.Values(s.siteCopies)), policy.GetSyncSites())
+	return topology.SelectUnderreplicated(s.log, s.copies, policy.SyncStandbys+1).Union(inFewSites.Subtract(s.siteCopies[site]))
+}

@@ -14,6 +14,8 @@ import (
 type commitState struct {
 	// waitSet is the commit set without the primary, plus the candidates.
 	waitSet []waitEntry
+	// lacksSites is LacksSyncSites of the configuration. A candidate does not count, since it cannot be appointed.
+	lacksSites bool
 	// markerEnd is the end of the term's start marker. Until it is saved, the
 	// primary does not know how much of the log that it inherited is saved.
 	markerEnd ids.Position
@@ -57,6 +59,9 @@ func (p *primary) advanceSaved(now time.Time) {
 	p.selector.RecordOwnFlush(now, durable.Position)
 	if node.peers.GetConflict() != nil {
 		return
+	}
+	if p.lacksSites { // Not even the start marker, since that saves the inherited log.
+		durable = ids.Point{}
 	}
 	for _, entry := range p.waitSet {
 		if entry.standby.process != entry.process {

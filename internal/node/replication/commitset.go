@@ -54,7 +54,7 @@ func (p *primary) setWaitSet(selected []topology.Process) {
 	if p.node.period != nil && !p.isCommitSet(selected) {
 		p.node.endQuiescence()
 	}
-	p.waitSet = p.waitSet[:0]
+	p.waitSet, p.lacksSites = p.waitSet[:0], p.node.GetConfiguration().LacksSyncSites()
 	for _, process := range slices.Concat(p.node.GetConfiguration().CommitSet[1:], selected) {
 		if entry := (waitEntry{process, p.findStandby(process.Member)}); !slices.Contains(p.waitSet, entry) {
 			p.waitSet = append(p.waitSet, entry)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ func (p *primary) suggestStandby() string {
 	command := "epochlog standby add"
 	if configuration := p.node.GetConfiguration(); !configuration.GetPlacement().IsAll {
 		command = "epochlog log place " + configuration.Name + " --replicas SITE=COUNT"
+	}
+	if siteCount := p.node.getPolicy().SyncSites; siteCount > 1 {
+		return fmt.Sprintf("the set must span sync_sites = %d sites; start a standby, add one with `%s`, "+
+			"or lower the guarantee with `epochlog policy set sync_sites` or `sync_standbys`", siteCount, command)
 	}
 	return "start one, add one with `" + command + "`, or lower the guarantee with `epochlog policy set sync_standbys`"
 }
@@ -78,7 +83,7 @@ func (p *primary) updateRefusal(now time.Time) {
 // and are saved as soon as it is committed. If it never is, they wait like any append in flight.
 func (p *primary) isFinishingFailover(now time.Time) bool {
 	return !p.isRestart && !p.isSavedKnown() && now.Sub(p.startedAt) < maxEarlySequencing &&
-		p.checkSpace() == nil && p.checkLoading() == nil && !p.lacksStandbys() &&
+		p.checkSpace() == nil && p.checkLoading() == nil && !p.lacksStandbys() && !p.lacksSites &&
 		!slices.ContainsFunc(p.selected, func(process topology.Process) bool { return !p.findStandby(process.Member).isServing(now, process) })
 }
 
@@ -164,6 +169,14 @@ func (p *primary) checkWaitSet(now time.Time) *wire.Error {
 	if p.lacksStandbys() {
 		return wire.NewError(wire.CodeUnavailable, "the synchronous set is not met: sync_standbys is %d, and too few standbys can enter it; %s",
 			p.node.getPolicy().SyncStandbys, p.suggestStandby())
+	}
+	if p.lacksSites {
+		remedy := "no standby in another site can enter it yet; " + p.suggestStandby()
+		if !p.isCommitSet(p.selected) {
+			remedy = "a standby in another site enters it once that has caught up and a majority of the witnesses is reachable"
+		}
+		return wire.NewError(wire.CodeUnavailable, "the synchronous set is not met: it spans fewer sites than sync_sites = %d, and %s",
+			p.node.getPolicy().SyncSites, remedy)
 	}
 	return nil
 }

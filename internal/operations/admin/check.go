@@ -48,7 +48,12 @@ type CheckReport struct {
 // status, and grades the whole.
 func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	findings := append(findingList{}, status.Findings...)
-	findings = append(findings, CheckWitnessPlacement(status.Configuration)...)
+	// With sync_sites above 1, the status has these too.
+	for _, finding := range CheckWitnessPlacement(status.Configuration) {
+		if !slices.ContainsFunc(findings, func(known Finding) bool { return known.Message == finding.Message }) {
+			findings = append(findings, finding)
+		}
+	}
 	findings.checkCertificates(status, options)
 	if options.Context != nil {
 		findings.checkContext(status.Configuration, options.Context)

@@ -99,6 +99,10 @@ func (l *findingList) diagnoseWrites(status *Status) {
 		l.add(SeverityCritical, "primary_isolated", "sudo systemctl restart epochlog-node@"+status.Primary,
 			"writes wait because the primary %s reaches too few of the running standbys; repair its network, or restart it on its host, "+
 				"so that a synchronous standby takes over without loss", status.Primary)
+	case countMissingSites(status, status.Configuration) > 0:
+		l.add(SeverityCritical, "sync_set_unmet", fmt.Sprintf("epochlog policy set sync_sites %d", max(1, countUsableSites(status, status.Configuration))),
+			"writes wait for sync-eligible members in %d sites, and only %s can serve; start or reconnect one in another site, or accept fewer sites",
+			status.Configuration.Policy.SyncSites, formatNames(listUsableMembers(status, status.Configuration)))
 	case countSpareMembers(status, status.Configuration) < 0:
 		usable := listUsableMembers(status, status.Configuration)
 		l.add(SeverityCritical, "sync_set_unmet", fmt.Sprintf("epochlog policy set sync_standbys %d", max(len(usable)-1, 0)),
@@ -274,7 +278,7 @@ func (l *findingList) diagnoseIntents(status *Status) {
 			l.add(SeverityWarning, "retiring", "epochlog log list", "%s is removed once its replicas of the other logs have moved", member.Name)
 		} else if member.Retiring {
 			l.add(SeverityWarning, "retiring", "", "%s is removed once it has been replaced in the synchronous set, and other members have copied and verified its log", member.Name)
-		} else if member.Role == topology.RoleSync && member.Site != primarySite && status.Writable {
+		} else if member.Role == topology.RoleSync && member.Site != primarySite && status.Writable && configuration.Policy.SyncSites <= 1 {
 			l.add(SeverityOK, "remote_sync_standby", "", "%s is synchronous, so every write waits for the link from %s to %s",
 				member.Name, primarySite, member.Site)
 		}

@@ -4,7 +4,7 @@ import "github.com/epochlog/epochlog/internal/protocol/topology"
 
 // diagnoseDurability reports the settings under which one failure loses saved records.
 func diagnoseDurability(status *Status, replies replySet) []Finding {
-	findings := findingList(CheckCopyCount(status.Configuration))
+	findings := append(findingList(CheckCopyCount(status.Configuration)), diagnoseSites(status)...)
 
 	checkProcess := func(name, address string, severity Severity) {
 		if process, _ := replies.findProcess(name, address); process != nil && process.MemoryBacked {

@@ -48,6 +48,9 @@ func findObstacle(status *Status, change topology.Change, previous, next *topolo
 	if change.Kind == topology.KindRequestSwitchover {
 		return findSwitchoverObstacle(status, next)
 	}
+	if obstacle := findSitesObstacle(status, previous, next); obstacle != "" {
+		return obstacle
+	}
 	// A change that makes an unmet set no worse is allowed: it may be the repair.
 	if spareCount := countSpareMembers(status, next); spareCount >= 0 || spareCount >= countSpareMembers(status, previous) {
 		return ""

@@ -252,6 +252,7 @@ func (p planner) describePolicy() {
 			p.addNote("%s", weakness)
 		}
 	}
+	p.describeSyncSites()
 	if next.MaxHoldBytes > 0 && (previous.MaxHoldBytes == 0 || next.MaxHoldBytes < previous.MaxHoldBytes) {
 		p.addRisk("a standby that falls more than %s behind needs a resync", units.FormatBytes(next.MaxHoldBytes))
 	}

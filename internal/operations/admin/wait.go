@@ -167,6 +167,9 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 			return newPending("another node to replace %s in the commit set", member.Name)
 		}
 	case topology.KindSetPolicy:
+		if missing := findUnprotectedLog(status); change.Key == "sync_sites" && missing != "" {
+			return newPending("%s", missing)
+		}
 		switch requested, current := &committed.Archive, status.Configuration; {
 		case change.Key != "archive_url" || requested.RetiringEpoch == 0:
 		case current.Archive.RetiringEpoch == requested.RetiringEpoch:

@@ -147,9 +147,9 @@ func (r *restorer) createLog(ctx context.Context, planner *placement.Planner, lo
 	template := &topology.Configuration{Policy: description.Policy}
 	change := topology.Change{Kind: topology.KindCreateLog, Log: log.Entry.Log, Name: log.GetName(), Time: description.CreatedAt}
 	if _, err := topology.CheckCreation(&r.Genesis.Cluster, template, change); err != nil {
-		template.Policy.SyncStandbys = r.policy.SyncStandbys
-		r.addWarning("log %s gets sync_standbys = %d instead of %d: %v",
-			change.Name, r.policy.SyncStandbys, description.Policy.SyncStandbys, err)
+		template.Policy.SyncStandbys, template.Policy.SyncSites = r.policy.SyncStandbys, r.policy.SyncSites
+		r.addWarning("log %s gets sync_standbys = %d instead of %d, with sync_sites = %d: %v",
+			change.Name, r.policy.SyncStandbys, description.Policy.SyncStandbys, r.policy.GetSyncSites(), err)
 	}
 	change.Placement = description.Placement
 	if _, err := topology.CheckCreation(&r.Genesis.Cluster, template, change); err != nil {

@@ -48,6 +48,7 @@ func (p *Planner) Place(defaultConfiguration *topology.Configuration, change top
 	others := slices.DeleteFunc(candidates, func(other candidate) bool { return other.Node == primary.Node })
 	replicas := p.selectNodes(request, policy, append([]candidate{primary}, others...))
 	p.orderStandbys(primary, replicas[1:])
+	spanSites(policy, replicas)
 
 	placed := logLoad{commitSetCount: policy.SyncStandbys + 1}
 	change.Replicas = nil
@@ -118,6 +119,9 @@ func (p *Planner) countReplicas(request topology.Placement, policy topology.Poli
 
 // selectNodes returns the earliest of candidates that meet request, as far as they can.
 func (p *Planner) selectNodes(request topology.Placement, policy topology.Policy, candidates []candidate) []candidate {
+	if policy.SyncSites > 1 && !request.IsAll {
+		return p.selectNodesAcrossSites(request, policy, candidates)
+	}
 	counts, eligibleCount := p.countReplicas(request, policy)
 	spareCount := eligibleCount - policy.SyncStandbys - 1
 	isSelected, selected := make([]bool, len(candidates)), []candidate(nil)

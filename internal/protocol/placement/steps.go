@@ -172,12 +172,8 @@ func formatWindow(window topology.HistoryWindow) string {
 
 // cancelRetirement keeps a member whose successor in the commit set would have to be on a node that leaves.
 func (l *logPlanner) cancelRetirement() bool {
-	stayingCount := 0
-	for index := range l.view.Members {
-		member := &l.view.Members[index]
-		stayingCount += countFalse(member.MustLeaveCommitSet() || l.isLeaving(member))
-	}
-	return stayingCount <= l.view.Policy.SyncStandbys && slices.ContainsFunc(l.missing, func(node candidate) bool {
+	isStaying := func(member *topology.Member) bool { return !member.MustLeaveCommitSet() && !l.isLeaving(member) }
+	return !l.view.CanFillCommitSet(isStaying) && slices.ContainsFunc(l.missing, func(node candidate) bool {
 		member := l.view.FindMemberByName(node.Name)
 		return member != nil && node.SyncEligible && l.view.IsInCommitSet(member.ID) &&
 			l.propose(topology.Change{Kind: topology.KindCancelRetirement, Name: node.Name, Reason: "no other node can replace it"})
@@ -329,6 +325,9 @@ func (l *logPlanner) removeSurplus() bool {
 		case l.isUsable(member) && usableCount <= l.view.Policy.SyncStandbys+1:
 			l.recordWait(true, "without %s, %d reachable sync_eligible replicas would remain, but the primary and sync_standbys = %d need %d; "+
 				"add or start a standby, or lower sync_standbys", member.Name, usableCount-1, l.view.Policy.SyncStandbys, l.view.Policy.SyncStandbys+1)
+		case l.isUsable(member) && !l.view.CanFillCommitSet(func(other *topology.Member) bool { return other != member && l.isUsable(other) }):
+			l.recordWait(true, "without %s, the reachable sync_eligible replicas would span fewer sites than sync_sites = %d; "+
+				"add or start a standby in another site, or lower sync_sites", member.Name, l.view.Policy.SyncSites)
 		case member.ID == l.view.Primary().Member && l.view.SwitchoverTarget != 0:
 			l.recordWait(false, "the switchover to %s", l.view.FindMember(l.view.SwitchoverTarget).Name)
 		default:

@@ -21,3 +21,18 @@ func FindWeakness(view *topology.View) string {
 	}
 	return ""
 }
+
+// FindSiteWeakness returns why the placement of a log with sync_sites above 1, once it is met, cannot go on after the loss
+// of one site. It returns "" if it can.
+func FindSiteWeakness(view *topology.View) string {
+	policy, request := &view.Policy, view.GetPlacement()
+	if policy.SyncSites <= 1 {
+		return ""
+	}
+	site := policy.FindIndispensableSite(request.CountEligibleBySite(view.CountNodesBySite()))
+	if site == "" {
+		return ""
+	}
+	return fmt.Sprintf("the loss of site %s stops writes, although it loses none: outside it, replicas %s allows no "+
+		"%d sync_eligible replicas in sync_sites = %d sites", site, request, policy.SyncStandbys+1, policy.SyncSites)
+}

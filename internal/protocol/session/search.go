@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/backoff"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -141,13 +142,17 @@ func (s *Session) extendSearch(now time.Time, view *View, watcherCount int, isSt
 			s.requestNextTerm(l, now)
 		}
 	}
+	// The earlier successors may be silent with the primary's whole site, and passing over each would outlast the failover.
+	remote, hasRemote := view.findRemoteSuccessor()
+	if hasRemote && isStalled && s.isPrimarySilent(now, view) && s.findLink(remote.Name) == nil && s.mayDial(now, view, remote.Name) {
+		s.openLink(remote, now, view)
+	}
 	for _, candidate := range view.Candidates {
 		existing := s.findLink(candidate.Name)
 		switch {
 		case !isWatched(candidate):
 		case existing == nil:
-			failed := s.search.failures[candidate.Name]
-			if hasJoined := failed.isNonMember && view.HasMember(candidate.Name); !hasJoined && !s.hasPassed(now, failed.redialTime) {
+			if !s.mayDial(now, view, candidate.Name) {
 				continue
 			}
 			if s.openLink(candidate, now, view) {
@@ -168,6 +173,27 @@ func (s *Session) extendSearch(now time.Time, view *View, watcherCount int, isSt
 			}
 		}
 	}
+}
+
+// isPrimarySilent is false while a first dial of the primary may yet succeed, so that connecting costs one handshake.
+func (s *Session) isPrimarySilent(now time.Time, view *View) bool {
+	return s.hasPassed(now, s.search.progressTime.Add(s.getStallTimeout(view)))
+}
+
+// mayDial is false during the backoff after a node's failure.
+func (s *Session) mayDial(now time.Time, view *View, name string) bool {
+	failed := s.search.failures[name]
+	return failed.isNonMember && view.HasMember(name) || s.hasPassed(now, failed.redialTime)
+}
+
+// findRemoteSuccessor returns the first synchronous standby outside the primary's site.
+func (v *View) findRemoteSuccessor() (wire.Endpoint, bool) {
+	for _, member := range v.Members {
+		if member.Role == topology.RoleSync && member.Site != v.Members[0].Site {
+			return member.Endpoint, true
+		}
+	}
+	return wire.Endpoint{}, false
 }
 
 // NodeCertificateError is a rejection of one node's certificate, which says nothing about the nodes that are down.

@@ -12,11 +12,16 @@ var errNoSuccessor = Refuse("the primary has no synchronous standby to hand over
 
 // CountSyncStandbys returns how many standbys belong in a commit set whose first standby is first. That is
 // sync_standbys, but the target of a switchover always enters, since only a synchronous standby can take over.
+// One in the primary's site does not displace a standby that sync_sites needs.
 func (c *Configuration) CountSyncStandbys(first ids.MemberID) int {
-	if c.SwitchoverTarget != 0 && first == c.SwitchoverTarget {
+	switch {
+	case c.SwitchoverTarget == 0 || first != c.SwitchoverTarget:
+		return c.Policy.SyncStandbys
+	case c.FindMember(first).Site == c.FindMember(c.Primary().Member).Site:
+		return max(c.Policy.GetSyncSites(), c.Policy.SyncStandbys)
+	default:
 		return max(1, c.Policy.SyncStandbys)
 	}
-	return c.Policy.SyncStandbys
 }
 
 // setCommitSet accepts the current set too: the primary commits that empty
@@ -29,7 +34,7 @@ func setCommitSet(c *Configuration, change Change) error {
 		standbyCount = c.CountSyncStandbys(proposed[1].Member)
 	}
 	if len(proposed) != standbyCount+1 && !slices.Equal(proposed, c.CommitSet) {
-		return Refuse("commit_set has %d entries, but sync_standbys = %d needs %d", len(proposed), c.Policy.SyncStandbys, c.Policy.SyncStandbys+1)
+		return Refuse("commit_set has %d entries, but sync_standbys = %d needs %d", len(proposed), c.Policy.SyncStandbys, standbyCount+1)
 	}
 	if proposed[0] != c.Primary() {
 		return Refuse("commit_set must start with the primary")
@@ -48,7 +53,11 @@ func setCommitSet(c *Configuration, change Change) error {
 			return Refuse("%s cannot enter the commit set: it must be active, sync_eligible and not retiring", member.Name)
 		}
 	}
+	isSame := slices.Equal(proposed, c.CommitSet)
 	c.CommitSet = slices.Clone(proposed)
+	if !isSame && c.LacksSyncSites() {
+		return Refuse("sync_sites is %d, but commit_set spans only %d", c.Policy.SyncSites, len(c.ListProcessSites(proposed)))
+	}
 	c.completeRemovals(func(member Member) bool {
 		return !slices.Contains(change.Retained, member.ID) && !member.HasUnrecordedLoss()
 	})
@@ -74,7 +83,7 @@ func (c *Configuration) hasCommitSetDisk(report *Report) bool {
 
 // IsCandidateNeeded reports whether an operator's change waits for the member id, or for any member, to enter the commit set.
 func (c *Configuration) IsCandidateNeeded(id ids.MemberID) bool {
-	return id == c.SwitchoverTarget || len(c.CommitSet) <= c.Policy.SyncStandbys ||
+	return id == c.SwitchoverTarget || len(c.CommitSet) <= c.Policy.SyncStandbys || c.LacksSyncSites() ||
 		slices.ContainsFunc(c.CommitSet, func(process Process) bool { return c.FindMember(process.Member).MustLeaveCommitSet() })
 }
 

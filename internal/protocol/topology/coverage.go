@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -287,23 +288,33 @@ func (a *assessment) findLastCopies() ids.RangeSet {
 	return only.SelectFrom(a.policyStart).Union(only.Intersect(a.subject.Held)).Union(a.findWindowLoss()).SelectRecords()
 }
 
-// countCopies returns the fewest copies, up to maxCount, that other members have of any
-// record of the policy's window which the subject has, or may have got since its report.
-func (a *assessment) countCopies(maxCount int) int {
-	window := a.subject.Ranges.Union(a.reachable).SelectFrom(a.policyStart)
-	// uncopied[index] is the log that has at most index copies.
-	uncopied := slices.Repeat([]ids.RangeSet{window}, maxCount)
+// hasCopies reports whether count other members have each record of the policy's window which the subject has, or may
+// have got since its report.
+func (a *assessment) hasCopies(count int) bool {
+	var copies []ids.RangeSet
 	for _, holder := range a.holders {
-		for index := maxCount - 1; index >= 0 && holder.Member != ArchiveHolder; index-- {
-			if uncopied[index] = uncopied[index].Subtract(holder.GetSavedRanges()); index > 0 {
-				uncopied[index] = uncopied[index].Union(uncopied[index-1])
-			}
+		if holder.Member != ArchiveHolder {
+			copies = append(copies, holder.GetSavedRanges())
 		}
 	}
-	if count := slices.IndexFunc(uncopied, func(set ids.RangeSet) bool { return len(set.SelectRecords()) > 0 }); count >= 0 {
-		return count
+	return len(SelectUnderreplicated(a.subject.Ranges.Union(a.reachable).SelectFrom(a.policyStart), copies, count).SelectRecords()) == 0
+}
+
+// hasSiteCopies reports whether other members have the reachable log of the policy's window in sync_sites sites.
+// A silent subject is no copy itself, so it waits only for the sites that answer.
+func (a *assessment) hasSiteCopies(c *Configuration) bool {
+	copies := map[string]ids.RangeSet{}
+	for _, holder := range a.holders {
+		if member := c.FindMember(holder.Member); member != nil && member.State != StateNeedsResync {
+			copies[member.Site] = copies[member.Site].Union(holder.GetSavedRanges())
+		}
 	}
-	return maxCount
+	siteCount := c.Policy.SyncSites
+	if a.subject.IsSilent {
+		siteCount = min(siteCount, len(copies))
+	}
+	window := a.reachable.Intersect(a.subject.Ranges).SelectFrom(a.policyStart)
+	return len(SelectUnderreplicated(window, slices.Collect(maps.Values(copies)), siteCount).SelectRecords()) == 0
 }
 
 // SelectEvidence returns the part of copies on which the outcome of change depends. It is
@@ -361,7 +372,7 @@ func (c *Configuration) findAssessedLoss(a *assessment, change Change) ids.Range
 }
 
 // MayLeave reports whether the removal of the retiring member can complete. A reachable one first
-// waits for the policy's window to have its copies, as far as holderCount other members allow.
+// waits for the policy's window to have its copies, as far as holderCount other members allow, and to be in sync_sites sites.
 func (c *Configuration) MayLeave(member *Member, copies []Copy, holderCount int) bool {
 	a := c.assessCopies(member.ID, copies)
 	// The witnesses pass on a node's permission after a short silence, but it applies only where no move can keep the log.
@@ -369,9 +380,11 @@ func (c *Configuration) MayLeave(member *Member, copies []Copy, holderCount int)
 	if (!member.MayLoseHistory || isMovable) && len(a.findLastCopies()) > 0 {
 		return false
 	}
-	expectedCount := min(c.Policy.SyncStandbys+1, holderCount)
+	if c.Policy.SyncSites > 1 && (!a.subject.IsSilent || !member.MayLoseHistory) && !a.hasSiteCopies(c) {
+		return false
+	}
 	// By a report of an earlier epoch, it may have copied anything since.
-	return a.subject.IsSilent || a.subject.Epoch == c.Epoch && a.countCopies(expectedCount) == expectedCount
+	return a.subject.IsSilent || a.subject.Epoch == c.Epoch && a.hasCopies(min(c.Policy.SyncStandbys+1, holderCount))
 }
 
 // parseMemberHistory returns nil for "default".

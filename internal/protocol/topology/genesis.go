@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -8,7 +9,7 @@ import (
 
 // NewGenesis returns the records of the cluster and of ids.DefaultLog at epoch 1, and assigns every ID. The
 // first sync-eligible member is the intended primary. Its synchronous standbys are the
-// earliest sync-eligible members, those in its own site first.
+// earliest sync-eligible members, those in its own site first as far as sync_sites allows.
 func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, policy Policy) (*View, error) {
 	if cluster == "" || len(members) == 0 || len(witnesses) == 0 {
 		return nil, Refuse("a cluster needs an ID, at least one data node and at least one witness")
@@ -36,16 +37,24 @@ func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, po
 	if primary == nil {
 		return nil, Refuse("no data node is sync_eligible, so none can be the primary")
 	}
-	genesis.CommitSet = []Process{{Member: primary.ID}}
-	for _, local := range []bool{true, false} {
-		for _, member := range genesis.Members {
-			if member.SyncEligible && member.ID != primary.ID && (member.Site == primary.Site) == local && len(genesis.CommitSet) <= policy.SyncStandbys {
-				genesis.CommitSet = append(genesis.CommitSet, Process{Member: member.ID})
-			}
-		}
+	candidates := slices.DeleteFunc(slices.Clone(genesis.Members), func(member Member) bool {
+		return !member.SyncEligible || member.ID == primary.ID
+	})
+	if len(candidates) < policy.SyncStandbys {
+		return nil, Refuse("sync_standbys is %d, but only %d standbys are sync_eligible", policy.SyncStandbys, len(candidates))
 	}
-	if standbyCount := len(genesis.CommitSet) - 1; standbyCount < policy.SyncStandbys {
-		return nil, Refuse("sync_standbys is %d, but only %d standbys are sync_eligible", policy.SyncStandbys, standbyCount)
+	slices.SortStableFunc(candidates, func(left, right Member) int {
+		return compareBools(left.Site != primary.Site, right.Site != primary.Site)
+	})
+	getSite := func(member Member) string { return member.Site }
+	standbys, isComplete := SelectAcrossSites(candidates, getSite, policy.SyncStandbys, SiteSet{primary.Site}, policy.GetSyncSites())
+	if !isComplete {
+		return nil, Refuse("sync_sites is %d, but the sync_eligible data nodes span only %d",
+			policy.SyncSites, len(genesis.ListMemberSites((*Member).CanEnterCommitSet)))
+	}
+	genesis.CommitSet = []Process{{Member: primary.ID}}
+	for _, member := range standbys {
+		genesis.CommitSet = append(genesis.CommitSet, Process{Member: member.ID})
 	}
 	return genesis, nil
 }

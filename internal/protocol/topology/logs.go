@@ -139,6 +139,10 @@ func CreateLog(cluster *Cluster, defaultConfiguration *Configuration, change Cha
 		}
 		created.CommitSet = append(created.CommitSet, process)
 	}
+	sites := created.ListMemberSites(func(member *Member) bool { return created.IsInCommitSet(member.ID) })
+	if len(sites) < policy.GetSyncSites() {
+		return nil, Refuse("sync_sites is %d, but the first commit set spans only %d", policy.SyncSites, len(sites))
+	}
 	created.Placement.HomeSite = cmp.Or(change.Placement.HomeSite, created.Members[0].Site)
 	created.initializeBaseline()
 	return created, nil

@@ -294,13 +294,21 @@ func (c *Configuration) countCommitSetCandidates() int {
 
 // checkSyncSetWithout refuses the loss of a member that the commit set needs.
 func (c *Configuration) checkSyncSetWithout(member *Member) error {
+	if !member.CanEnterCommitSet() && !c.IsInCommitSet(member.ID) {
+		return nil
+	}
 	remaining := c.countCommitSetCandidates()
 	if member.CanEnterCommitSet() {
 		remaining--
 	}
-	if (member.CanEnterCommitSet() || c.IsInCommitSet(member.ID)) && remaining <= c.Policy.SyncStandbys {
+	if remaining <= c.Policy.SyncStandbys {
 		return Refuse("without %s, %d active sync_eligible data nodes would remain, but the primary and sync_standbys = %d need %d; add a standby or lower sync_standbys first",
 			member.Name, remaining, c.Policy.SyncStandbys, c.Policy.SyncStandbys+1)
+	}
+	sites := c.ListMemberSites(func(other *Member) bool { return other.ID != member.ID && other.CanEnterCommitSet() })
+	if len(sites) < c.Policy.GetSyncSites() {
+		return Refuse("without %s, the active sync_eligible data nodes would span fewer sites than sync_sites = %d; "+
+			"add a standby in another site or lower sync_sites first", member.Name, c.Policy.SyncSites)
 	}
 	return nil
 }

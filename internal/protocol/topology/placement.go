@@ -112,13 +112,17 @@ func (c *Cluster) CountEligibleNodes() (count int) {
 }
 
 // CheckNodeMayGo refuses to let the node name leave, or lose its sync_eligible, if no move could take it out of the
-// log's commit set. eligibleCount is the CountEligibleNodes that remains.
-func (c *Configuration) CheckNodeMayGo(name string, eligibleCount int, isReachable bool) error {
+// log's commit set. eligibleCount is the CountEligibleNodes that remains, and siteCount the count of their sites.
+func (c *Configuration) CheckNodeMayGo(name string, eligibleCount, siteCount int, isReachable bool) error {
 	switch syncStandbys := c.Policy.SyncStandbys; {
 	case eligibleCount <= syncStandbys:
 		return Refuse("without %s, %d sync_eligible data nodes would remain, but the primary and sync_standbys = %d of log %s need %d; "+
 			"add a standby, or run `epochlog policy set --log %[4]s sync_standbys COUNT` first",
 			name, eligibleCount, syncStandbys, c.Name, syncStandbys+1)
+	case siteCount < c.Policy.GetSyncSites():
+		return Refuse("without %s, the sync_eligible data nodes would span fewer sites than sync_sites = %d of log %s; "+
+			"add a standby in another site, or run `epochlog policy set --log %[3]s sync_sites COUNT` first",
+			name, c.Policy.SyncSites, c.Name)
 	case syncStandbys == 0 && !isReachable && c.getMemberName(c.Primary().Member) == name:
 		return Refuse("%s is unreachable, and is the primary of log %s, which has no synchronous standby to take over; start %[1]s, "+
 			"or if it is lost for good, run the override that `epochlog status --log %[2]s` names", name, c.Name)
@@ -162,7 +166,7 @@ func (p Placement) validate(cluster *Cluster, policy Policy) error {
 		return Refuse("the primary and sync_standbys = %d need %d replicas on sync_eligible data nodes, and replicas %s allows only %d; "+
 			"ask for more replicas, add a standby or lower sync_standbys", policy.SyncStandbys, policy.SyncStandbys+1, p, eligibleCount)
 	}
-	return nil
+	return p.validateSites(sites, policy)
 }
 
 // CountEligibleReplicas returns the most replicas that p allows on the sync_eligible nodes of site.

@@ -7,6 +7,8 @@ type Policy struct {
 	// SyncStandbys is the number of synchronous standbys. After it changes,
 	// the primary proposes a commit set of the new size.
 	SyncStandbys int `json:"sync_standbys"`
+	// SyncSites is 0 for the default of 1. Use GetSyncSites and SetSyncSites.
+	SyncSites int `json:"sync_sites,omitempty"`
 	// SyncTimeout is how long a synchronous standby may stall before the
 	// primary replaces it.
 	SyncTimeout time.Duration `json:"sync_timeout_ns"`

@@ -13,9 +13,11 @@ import (
 // failureTimeoutKey is the one policy key that belongs to the cluster.
 const failureTimeoutKey = "failure_timeout"
 
+const maxSyncStandbys = 8
+
 // PolicyKeys lists the keys that KindSetPolicy accepts.
 var PolicyKeys = []string{
-	"sync_standbys", "sync_timeout", failureTimeoutKey, "history_bytes", "history_age",
+	"sync_standbys", "sync_sites", "sync_timeout", failureTimeoutKey, "history_bytes", "history_age",
 	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay",
 	"archive_url", "archive_interval", "archive_age", "archive_on_full", "automatic_relay", "max_write_rate", "max_bytes",
 }
@@ -23,7 +25,8 @@ var PolicyKeys = []string{
 // Validate checks that every setting is within its range.
 func (p Policy) Validate() error {
 	for _, err := range []error{
-		checkRange("sync_standbys", p.SyncStandbys, 0, 8),
+		checkRange("sync_standbys", p.SyncStandbys, 0, maxSyncStandbys),
+		p.validateSyncSites(),
 		checkRange("sync_timeout", p.SyncTimeout, 10*time.Millisecond, 10*time.Minute),
 		checkRange("max_hold_bytes", units.Bytes(p.MaxHoldBytes), 0, 1<<60),
 		checkRange("max_record_bytes", units.Bytes(p.MaxRecordBytes), 1, record.MaxRecordBytes),
@@ -125,6 +128,12 @@ func setLogPolicy(c *View, change Change) error {
 		}
 		return Refuse("the primary and sync_standbys = %d need %d active sync_eligible data nodes, and there are %d", c.Policy.SyncStandbys, c.Policy.SyncStandbys+1, count)
 	}
+	if c.Policy.SyncSites > previous.SyncSites {
+		return c.checkRaisedSyncSites()
+	}
+	if c.Policy.SyncStandbys > previous.SyncStandbys && !c.GetPlacement().IsAll {
+		return c.Placement.validateSites(c.CountNodesBySite(), c.Policy)
+	}
 	if c.Policy.SyncStandbys == 0 && previous.SyncStandbys > 0 && c.FindMember(c.Primary().Member).Retiring {
 		return Refuse("the primary is being removed, and needs a synchronous standby to hand over to")
 	}
@@ -147,6 +156,12 @@ func (p *Policy) setValue(key, value string) (err error) {
 		if p.SyncStandbys, err = strconv.Atoi(value); err != nil {
 			return Refuse("expected an integer")
 		}
+	case "sync_sites":
+		count, err := strconv.Atoi(value)
+		if err != nil {
+			return Refuse("expected an integer")
+		}
+		return p.SetSyncSites(count)
 	case "sync_timeout":
 		p.SyncTimeout, err = units.ParseDuration(value)
 	case "history_bytes":
@@ -197,6 +212,7 @@ func (c *View) FormatPolicyValue(key string) string {
 	p := &c.Policy
 	values := map[string]string{
 		"sync_standbys":    strconv.Itoa(p.SyncStandbys),
+		"sync_sites":       strconv.Itoa(p.GetSyncSites()),
 		"sync_timeout":     units.Duration(p.SyncTimeout).String(),
 		failureTimeoutKey:  units.Duration(c.FailureTimeout).String(),
 		"max_hold_bytes":   units.LargeBytes(p.MaxHoldBytes).String(),
