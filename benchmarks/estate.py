@@ -145,6 +145,13 @@ def measure_node_fault(estate: Estate, fault: str, repair: str, limit_ms: float)
         estate.report_figure(f"`dev {fault} {node}`, longest wait of {len(names)} {description} logs", longest_ms, limit, "ms")
 
 
+def measure_site_loss(estate: Estate, site: str, fault: str, repair: str) -> None:
+    _, waits = estate.run_load(lambda: estate.run(f"dev {fault} {site}"))
+    estate.report_figure(f"`dev {fault} {site}`, longest wait of any log", max(waits.values()), FAILURE_TIMEOUT_MS + 1000, "ms")
+    _, waits = estate.run_load(lambda: estate.run(f"dev {repair} {site}"))
+    estate.report_figure(f"longest wait while site {site} returns", max(waits.values()), MAX_PAUSE_MS, "ms")
+
+
 def measure_replacement(estate: Estate) -> None:
     before = estate.list_logs()
 
@@ -174,6 +181,8 @@ def measure_estate(estate: Estate) -> None:
         lambda estate: measure_node_fault(estate, "kill", "start", MAX_FAILOVER_MS),
         lambda estate: measure_node_fault(estate, "pause", "resume", FAILURE_TIMEOUT_MS + MAX_FAILOVER_MS),
         measure_replacement,
+        lambda estate: measure_site_loss(estate, "main", "kill", "start"),
+        lambda estate: measure_site_loss(estate, "east", "pause", "resume"),
     ]:
         estate.wait_until_healthy()
         measure(estate)

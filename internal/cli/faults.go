@@ -90,6 +90,7 @@ func newFaultsRunCommand() *cobra.Command {
 		Short: "Inject seeded faults into a temporary cluster, and check every promise",
 		Long: "Start a temporary cluster under a mixed load, then kill, pause, partition, slow, wipe and roll back its processes\n" +
 			"and change its membership and retention. With --logs, also delete, create and move logs meanwhile.\n" +
+			"The episode site-loss takes a whole site from a topology with sync_sites = 2, such as estate.\n" +
 			"Every call and result is checked. The exit status is 1 on a violation.",
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("seed") {

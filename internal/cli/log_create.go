@@ -24,7 +24,8 @@ digits, '.', '_' or '-', and starts with a letter or digit. If one name is refus
 
 A log starts with the policy of the log 'default'. Without --replicas it gets
 sync_standbys + 2 replicas, in its home site where that has the nodes, so that it goes on
-after the loss of any one node, and one in each other site.
+after the loss of any one node, and one in each other site. With sync_sites = 2 they are
+spread so that it goes on after the loss of any one site.
 
 Repeating the command is safe. It is refused if a flag differs from the log's setting;
 'log place' and 'policy set' change those. Without --wait it waits for 15 seconds, and

@@ -248,3 +248,49 @@ func TestLogWithARemoteStandbyBecomesQuiescent(t *testing.T) {
 		c.waitFor("a heartbeat covers the log", func() bool { return c.counts["heartbeat covered a quiescent log"] > count })
 	})
 }
+
+func TestSiteIsLostWhileReplicasMove(t *testing.T) {
+	for index, delay := range []time.Duration{0, 100 * time.Millisecond, 400 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runSiteScenario(t, func(p *parameters) {
+				useLightLoad(p)
+				p.nodeSites = []int{0, 0, 0, 1, 1, 2, 2, 1}
+			}, func(c *scenario) {
+				lab := c.startNamedLog("lab", "site0=2,site1=2,site2=1")
+				moved := topology.Placement{Replicas: map[string]int{"site0": 1, "site1": 2, "site2": 2}, HomeSite: "site2"}
+				lab.commitChange(topology.Change{Kind: topology.KindSetPlacement, Placement: moved})
+				c.removeStandby(c.getMemberHost(c.getNewest().CommitSet[2].Member))
+				c.runFor(delay)
+				c.loseSite((int(c.seed)+index)%3, siteLosses["freeze"])()
+			})
+		})
+	}
+}
+
+func TestLostSiteIsReplacedWithoutAPause(t *testing.T) {
+	runSiteScenario(t, useLightLoad, func(c *scenario) {
+		logs := []*scenario{c, c.startNamedLog("lab", "site0=2,site1=2,site2=1"), c.startNamedLog("ward", "auto")}
+		c.loseSite(0, siteLosses["disks"])
+		since := c.now
+		for _, name := range []string{"x1", "x2"} {
+			added := c.addHost(kindNode, name, 3)
+			added.startProcess()
+			c.addStandby(added)
+			c.waitForCatchUp(added)
+		}
+		for _, lost := range c.listHosts(kindNode)[:3] {
+			lost.isDestroyed = true
+			c.runFor(time.Second) // The guard for last copies needs reports of the newest epoch.
+			c.commitChange(c.attachCopies(topology.Change{Kind: topology.KindRemoveStandby, Name: lost.Name}))
+		}
+		c.waitFor("site3 has the replicas of site0", func() bool {
+			return !slices.ContainsFunc(logs, func(log *scenario) bool {
+				sites := log.getNewest().ListMemberSites(func(member *topology.Member) bool { return member.State == topology.StateActive })
+				return slices.Contains(sites, "site0") || !slices.Contains(sites, "site3")
+			})
+		})
+		for _, log := range logs {
+			c.require(log.measureWorstPause(since) <= maxPause, "the replacement paused %v for %v", log.logSimulation, log.measureWorstPause(since))
+		}
+	})
+}

@@ -47,12 +47,15 @@ func NewSmallTopology() *config.Topology {
 }
 
 // NewEstateTopology returns twelve data nodes in three sites that are 2 ms apart, and five witnesses with a majority outside each site.
+// Its logs have sync_sites = 2.
 func NewEstateTopology() *config.Topology {
 	const roundTrip = 2 * time.Millisecond
-	return NewTopology([]Site{{"main", 4, 2}, {"east", 4, 2}, {"west", 4, 1}},
+	built := NewTopology([]Site{{"main", 4, 2}, {"east", 4, 2}, {"west", 4, 1}},
 		config.Link{Sites: [2]string{"main", "east"}, RoundTrip: roundTrip},
 		config.Link{Sites: [2]string{"main", "west"}, RoundTrip: roundTrip},
 		config.Link{Sites: [2]string{"east", "west"}, RoundTrip: roundTrip})
+	built.Policy.SyncSites = 2
+	return built
 }
 
 // LoadTopology returns the topology "birchmoor", "estate" or "small", or reads a file.

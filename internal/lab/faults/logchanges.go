@@ -74,6 +74,11 @@ func (e *episode) pickPlacement(log *logSession) topology.Change {
 	for _, index := range e.random.Perm(len(nodes))[:min(minCount+e.random.IntN(3), len(nodes))] {
 		placement.Replicas[nodes[index].Site]++
 	}
+	if policy := configuration.Policy; policy.SyncSites > 1 { // Counts that would not survive the loss of a site are refused.
+		for site, capacity := range configuration.CountNodesBySite() {
+			placement.Replicas[site] = min(max(placement.Replicas[site], policy.SyncStandbys), capacity.NodeCount)
+		}
+	}
 	placement.HomeSite = pickElement(e.random, slices.Sorted(maps.Keys(placement.Replicas)))
 	e.Log("  place %s on %s, at home in %s", log.name, placement, placement.HomeSite)
 	return topology.Change{Kind: topology.KindSetPlacement, Placement: placement}

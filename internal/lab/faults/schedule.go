@@ -33,7 +33,7 @@ type Schedule struct {
 // FullCycle has every kind of episode.
 var FullCycle = []string{
 	"async-change", "faults", "log-faults", "overload", "slow-faults", "log-changes", "hold-limit", "faults", "log-faults", "slow-async",
-	"slow-faults", "last-copy", "faults", "log-deletion", "slow-member", "slow-faults", "flapping", "faults", "log-faults",
+	"slow-faults", "last-copy", "faults", "log-deletion", "slow-member", "slow-faults", "flapping", "faults", "log-faults", "site-loss",
 }
 
 // nodeEpisodes use async standbys as nodes, so they take the roles of `default`. Any log can be the target of the others.
@@ -48,6 +48,7 @@ var episodeKinds = map[string]func(*episode, context.Context) error{
 	"slow-faults":  (*episode).overlapSlowdownsAndFaults,
 	"overload":     (*episode).overloadClient,
 	"hold-limit":   (*episode).testHoldAcrossSwitchover,
+	"site-loss":    (*episode).loseSite,
 	"last-copy":    (*episode).testLastCopy,
 	"slow-async":   (*episode).slowAsyncStandbys,
 	"slow-member":  (*episode).slowCommitSetMember,

@@ -37,6 +37,7 @@ func (c *Checker) checkEpochs() {
 			termStart = epoch.Change.Time
 		}
 		c.checkCommitSetSize(epoch)
+		c.checkCommitSetSites(epoch)
 		c.checkResyncs(epoch)
 		for _, member := range epoch.Current.Members {
 			if epoch.Previous.FindMember(member.ID) == nil {
@@ -102,6 +103,20 @@ func (c *Checker) checkCommitSetSize(epoch Epoch) {
 	c.report.check(PromiseNeverWeakened, len(members) >= required && byOperator,
 		"epoch %d (%s) has %d members in its commit set and sync_standbys = %d, expected %d members",
 		epoch.Current.Epoch, epoch.Change.Kind, len(members), epoch.Current.Policy.SyncStandbys, required)
+}
+
+func (c *Checker) checkCommitSetSites(epoch Epoch) {
+	required := epoch.Previous.Policy.SyncSites
+	if required <= 1 || epoch.Change.Kind == topology.KindSetPolicy || epoch.Change.Kind == topology.KindAllowDataLoss {
+		return
+	}
+	countSites := func(view *topology.View) int {
+		return len(view.ListMemberSites(func(member *topology.Member) bool { return view.IsInCommitSet(member.ID) }))
+	}
+	// A larger sync_sites takes effect with the next swap.
+	isKept := countSites(epoch.Current) >= min(required, countSites(epoch.Previous)) && epoch.Current.Policy.SyncSites == required
+	c.report.check(PromiseSurvivesSiteLoss, isKept, "epoch %d (%s) has its commit set in %d sites and sync_sites = %d, expected %d",
+		epoch.Current.Epoch, epoch.Change.Kind, countSites(epoch.Current), epoch.Current.Policy.GetSyncSites(), required)
 }
 
 // checkResyncs assumes that no disk fills during a run.

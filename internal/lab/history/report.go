@@ -26,6 +26,7 @@ const (
 	PromiseAsyncLags
 	PromiseHistoryKept
 	PromiseLogsIsolated
+	PromiseSurvivesSiteLoss
 )
 
 var promiseDescriptions = [...]string{
@@ -44,6 +45,7 @@ var promiseDescriptions = [...]string{
 	"a slow async standby does not delay commits",
 	"no routine change removes log that a history window covers",
 	"logs are isolated, also from a deleted one of the same name",
+	"with sync_sites = 2, the loss of a site loses and stops nothing",
 }
 
 const maxExampleCount = 5
