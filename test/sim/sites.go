@@ -113,7 +113,8 @@ func (s *logSimulation) checkEpochSites(previous, next *topology.View, change to
 		return len(sites)
 	}
 	if change.Kind != topology.KindAllowDataLoss && countSites(next) < min(next.Policy.SyncSites, countSites(previous)) {
-		s.fail(checkSites, "%s leaves the commit set in %d sites, and sync_sites is %d", change.Kind, countSites(next), next.Policy.SyncSites)
+		s.fail(checkSites, "%s leaves the commit set in %d sites, and sync_sites is %d",
+			change.Kind, countSites(next), next.Policy.SyncSites)
 	}
 }
 
@@ -126,7 +127,8 @@ func (s *logSimulation) checkCopySites(leaving *host, next *topology.View, windo
 	for _, h := range s.listMemberHosts(next) {
 		copies[h.site] = copies[h.site].Union(s.getStoredCopy(s.getDisk(h))).Union(s.getReplica(h).destroyed)
 	}
-	if last := s.findRecords(topology.SelectUnderreplicated(window, slices.Collect(maps.Values(copies)), next.Policy.SyncSites)); last != nil {
+	inFewSites := topology.SelectUnderreplicated(window, slices.Collect(maps.Values(copies)), next.Policy.SyncSites)
+	if last := s.findRecords(inFewSites); last != nil {
 		s.fail(checkSites, "%s is reachable, and leaves %+v in fewer than %d sites", leaving, last.Start, next.Policy.SyncSites)
 	}
 	s.count("member left its log in several sites")

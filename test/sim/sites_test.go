@@ -125,7 +125,8 @@ func TestEveryLogSavesSoonAfterTheLossOfAnySite(t *testing.T) {
 					useLightLoad(p)
 					p.failureTimeout = []time.Duration{time.Second, 2 * time.Second, time.Second}[site]
 				}, func(c *scenario) {
-					logs := []*scenario{c, c.startNamedLog("lab", "site0=2,site1=2,site2=1"), c.startNamedLog("ward", "auto", oneSyncStandby)}
+					lab := c.startNamedLog("lab", "site0=2,site1=2,site2=1")
+					logs := []*scenario{c, lab, c.startNamedLog("ward", "auto", oneSyncStandby)}
 					c.runFor(time.Second)
 					restore := c.loseSite(site, lose)
 					c.runFor(2 * time.Second)
@@ -169,7 +170,8 @@ func TestSlowLinksNeverBringTheCommitSetIntoOneSite(t *testing.T) {
 
 func TestSlowSiteGivesWayToAFasterOne(t *testing.T) {
 	runSiteScenario(t, nil, func(c *scenario) {
-		c.linkFaults[c.n4], c.linkFaults[c.n5] = linkFault{extraRoundTrip: 60 * time.Millisecond}, linkFault{extraRoundTrip: 60 * time.Millisecond}
+		slow := linkFault{extraRoundTrip: 60 * time.Millisecond}
+		c.linkFaults[c.n4], c.linkFaults[c.n5] = slow, slow
 		c.waitFor("site2 has replaced site1", func() bool { return slices.Equal(c.listCommitSetSites(), []int{0, 0, 2}) })
 	})
 }
@@ -290,7 +292,8 @@ func TestLostSiteIsReplacedWithoutAPause(t *testing.T) {
 			})
 		})
 		for _, log := range logs {
-			c.require(log.measureWorstPause(since) <= maxPause, "the replacement paused %v for %v", log.logSimulation, log.measureWorstPause(since))
+			pause := log.measureWorstPause(since)
+			c.require(pause <= maxPause, "the replacement paused %v for %v", log.logSimulation, pause)
 		}
 	})
 }

@@ -31,13 +31,14 @@ func newScript(t testing.TB) *script {
 		t.Fatal(err)
 	}
 	configuration := &topology.View{Configuration: topology.Configuration{Epoch: 2, Term: 2, NextID: 9, Policy: topology.Policy{SyncStandbys: 2}}}
+	configuration.Policy.SyncSites = 2
 	for index, name := range []string{"a", "b", "c", "d"} {
-		member := topology.Member{ID: ids.MemberID(index + 1), Name: name, State: topology.StateActive}
+		member := topology.Member{ID: ids.MemberID(index + 1), Name: name, Site: "main", State: topology.StateActive}
 		configuration.Members = append(configuration.Members, member)
 		configuration.CommitSet = append(configuration.CommitSet, topology.Process{Member: member.ID, Boot: "boot"})
 		configuration.Witnesses = append(configuration.Witnesses, topology.Witness{ID: ids.WitnessID(index + 5), Learner: index == 3})
 	}
-	configuration.CommitSet = configuration.CommitSet[:3]
+	configuration.CommitSet, configuration.Members[2].Site = configuration.CommitSet[:3], "east"
 	return &script{Checker: checker, configuration: configuration}
 }
 
@@ -232,6 +233,9 @@ var violations = []struct {
 	{"query of a deleted log", 15, "a query succeeded", func(s *script) {
 		s.RecordDeletion()
 		s.RecordSavedOffset(s.BeginCall(), 0)
+	}},
+	{"commit set in one site", 16, "in 1 sites", func(s *script) {
+		s.commitChange(topology.Change{Kind: topology.KindSetCommitSet}, func(c *topology.View) { c.CommitSet[2].Member = 4 })
 	}},
 	{"gap in a failed pipeline", 11, "append 1 is not before it", func(s *script) {
 		lost := s.sendAppend(1)

@@ -100,8 +100,10 @@ func (l *findingList) diagnoseWrites(status *Status) {
 			"writes wait because the primary %s reaches too few of the running standbys; repair its network, or restart it on its host, "+
 				"so that a synchronous standby takes over without loss", status.Primary)
 	case countMissingSites(status, status.Configuration) > 0:
-		l.add(SeverityCritical, "sync_set_unmet", fmt.Sprintf("epochlog policy set sync_sites %d", max(1, countUsableSites(status, status.Configuration))),
-			"writes wait for sync-eligible members in %d sites, and only %s can serve; start or reconnect one in another site, or accept fewer sites",
+		siteCount := max(1, countUsableSites(status, status.Configuration))
+		l.add(SeverityCritical, "sync_set_unmet", fmt.Sprintf("epochlog policy set sync_sites %d", siteCount),
+			"writes wait for sync-eligible members in %d sites, and only %s can serve; "+
+				"start or reconnect one in another site, or accept fewer sites",
 			status.Configuration.Policy.SyncSites, formatNames(listUsableMembers(status, status.Configuration)))
 	case countSpareMembers(status, status.Configuration) < 0:
 		usable := listUsableMembers(status, status.Configuration)

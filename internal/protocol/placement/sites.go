@@ -64,7 +64,8 @@ func (p *Planner) selectNodesAcrossSites(request topology.Placement, policy topo
 func spanSites(policy topology.Policy, replicas []candidate) {
 	eligible := slices.DeleteFunc(slices.Clone(replicas[1:]), func(node candidate) bool { return !node.SyncEligible })
 	getSite := func(node candidate) string { return node.Site }
-	standbys, _ := topology.SelectAcrossSites(eligible, getSite, policy.SyncStandbys, topology.SiteSet{replicas[0].Site}, policy.GetSyncSites())
+	covered := topology.SiteSet{replicas[0].Site}
+	standbys, _ := topology.SelectAcrossSites(eligible, getSite, policy.SyncStandbys, covered, policy.GetSyncSites())
 	slices.SortStableFunc(replicas[1:], func(left, right candidate) int {
 		return countFalse(slices.Contains(standbys, left)) - countFalse(slices.Contains(standbys, right))
 	})

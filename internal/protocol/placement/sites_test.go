@@ -43,7 +43,8 @@ func TestAutomaticPlacementSurvivesTheLossOfAnySite(t *testing.T) {
 			m.requireNoError(m.tryCreateLog("auto", "", twoSyncSites, topology.Setting{Key: "sync_standbys", Value: test.syncStandbys}))
 		}
 		for _, log := range m.logs {
-			if actual := listSiteCounts(log); !slices.Equal(actual, test.expected) || log.LacksSyncSites() || !m.newPlanner().isSettled(log) {
+			actual := listSiteCounts(log)
+			if !slices.Equal(actual, test.expected) || log.LacksSyncSites() || !m.newPlanner().isSettled(log) {
 				t.Fatalf("on %s, log %s has the replicas %v, expected %v, and the commit set %v",
 					test.nodes, log.Name, actual, test.expected, log.ListCommitSetNames())
 			}
@@ -59,7 +60,8 @@ func TestPlacementAcrossSitesIsEven(t *testing.T) {
 	for name, node := range m.load.nodes {
 		isEven := func(actual, mean int) bool { return max(actual-mean, mean-actual) <= mean/10 }
 		if !isEven(node.replicaCount, 500) || !isEven(node.primaryCount, 100) || !isEven(node.commitSetCount, 300) {
-			t.Errorf("%s has %d replicas, %d primaries and %d entries of commit sets", name, node.replicaCount, node.primaryCount, node.commitSetCount)
+			t.Errorf("%s has %d replicas, %d primaries and %d entries of commit sets",
+				name, node.replicaCount, node.primaryCount, node.commitSetCount)
 		}
 	}
 }

@@ -316,6 +316,7 @@ func (l *logPlanner) removeSurplus() bool {
 	}
 	return slices.ContainsFunc(l.surplus, func(member *topology.Member) bool {
 		pending := l.findPendingSuccessor(member)
+		isOtherUsable := func(other *topology.Member) bool { return other != member && l.isUsable(other) }
 		switch {
 		case member.Retiring:
 		case pending != nil && !l.hosts.isReachable(pending.Name):
@@ -325,7 +326,7 @@ func (l *logPlanner) removeSurplus() bool {
 		case l.isUsable(member) && usableCount <= l.view.Policy.SyncStandbys+1:
 			l.recordWait(true, "without %s, %d reachable sync_eligible replicas would remain, but the primary and sync_standbys = %d need %d; "+
 				"add or start a standby, or lower sync_standbys", member.Name, usableCount-1, l.view.Policy.SyncStandbys, l.view.Policy.SyncStandbys+1)
-		case l.isUsable(member) && !l.view.CanFillCommitSet(func(other *topology.Member) bool { return other != member && l.isUsable(other) }):
+		case l.isUsable(member) && !l.view.CanFillCommitSet(isOtherUsable):
 			l.recordWait(true, "without %s, the reachable sync_eligible replicas would span fewer sites than sync_sites = %d; "+
 				"add or start a standby in another site, or lower sync_sites", member.Name, l.view.Policy.SyncSites)
 		case member.ID == l.view.Primary().Member && l.view.SwitchoverTarget != 0:

@@ -44,7 +44,9 @@ func (s SiteSet) With(site string) SiteSet {
 
 // SelectAcrossSites returns the earliest count of candidates that span siteCount sites together with covered.
 // isComplete is false if there are no such candidates.
-func SelectAcrossSites[T any](candidates []T, getSite func(T) string, count int, covered SiteSet, siteCount int) (selected []T, isComplete bool) {
+func SelectAcrossSites[T any](
+	candidates []T, getSite func(T) string, count int, covered SiteSet, siteCount int,
+) (selected []T, isComplete bool) {
 	covered = slices.Clip(covered)
 	for _, candidate := range candidates {
 		site, freeCount := getSite(candidate), count-len(selected)
