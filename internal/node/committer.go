@@ -131,6 +131,7 @@ func (h *Host) commit() {
 			h.processCoreOutput(now)
 		}
 	}
+	h.hub.Flush()
 	h.active = slices.DeleteFunc(h.active, func(r *Replica) bool {
 		interval := r.getTickInterval()
 		if interval < r.tickInterval {

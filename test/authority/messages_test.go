@@ -83,6 +83,7 @@ func (f *forger) listFrames() map[string]wire.Message {
 		"Striped":        wire.Signal(wire.TypeStriped),
 		"LinkSelect":     &wire.LinkSelect{Serial: 1},
 		"LinkClose":      wire.Signal(wire.TypeLinkClose),
+		"LinkPart":       wire.LinkPart(ack.AppendFrame(nil)),
 		"Heartbeat":      &wire.Heartbeat{Stamp: 1, ConfirmedAt: 1, Started: []wire.Quiescence{{Term: 1}}},
 		"StripeJoin":     &wire.StripeJoin{Connection: make([]byte, 16)},
 		"StripePiece":    wire.Signal(wire.TypeStripePiece),

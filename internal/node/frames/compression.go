@@ -16,7 +16,11 @@ const (
 	// skipFactor times as much log is sent before the next attempt.
 	minSavingDivisor = 8
 	skipFactor       = 32
+	// Each sender compresses up to maxUnsharedBytes by itself, which takes no lock and leaves no memory with the replica.
+	maxUnsharedBytes = 16 << 10
 )
+
+var unsharedChunks = sync.Pool{New: func() any { return new(chunk) }}
 
 // chunkCache compresses saved log once for all senders. Those that keep up
 // start each frame at the same position, and a primary's log never changes
@@ -69,6 +73,12 @@ func (c *chunk) compress(buffer []byte, e *Encoder, frame *replication.Frame) {
 // encodeCompressed returns false if the log must be sent as it is. Another
 // sender's chunk may end beyond frame.Limit, but holds only saved log as well.
 func (e *Encoder) encodeCompressed(frame *replication.Frame, buffer []byte) ([]byte, bool) {
+	if frame.Limit-frame.Cursor <= maxUnsharedBytes {
+		own, _ := unsharedChunks.Get().(*chunk)
+		defer unsharedChunks.Put(own)
+		own.compress(buffer, e, frame)
+		return own.encode(frame, buffer)
+	}
 	key := chunkKey{frame.CompressionTerm, frame.Cursor}
 	shared := e.chunks.getChunk(key)
 	shared.mutex.Lock()
@@ -77,10 +87,14 @@ func (e *Encoder) encodeCompressed(frame *replication.Frame, buffer []byte) ([]b
 		shared.key = key
 		shared.compress(buffer, e, frame)
 	}
-	if len(shared.compressed) == 0 {
-		frame.CompressFrom = key.start + skipFactor*shared.length
+	return shared.encode(frame, buffer)
+}
+
+func (c *chunk) encode(frame *replication.Frame, buffer []byte) ([]byte, bool) {
+	if len(c.compressed) == 0 {
+		frame.CompressFrom = frame.Cursor + skipFactor*c.length
 		return nil, false
 	}
-	frame.Cursor += shared.length
-	return frame.Ship.AppendCompressedFrame(buffer[:0], shared.compressed), true
+	frame.Cursor += c.length
+	return frame.Ship.AppendCompressedFrame(buffer[:0], c.compressed), true
 }

@@ -42,7 +42,7 @@ func encodeShip(t *testing.T, encoder *Encoder, start ids.Position) (*replicatio
 }
 
 func TestSendersShareOneCompression(t *testing.T) {
-	log, start := newLogWithRecord(t, bytes.Repeat([]byte("row;"), 1000))
+	log, start := newLogWithRecord(t, bytes.Repeat([]byte("row;"), maxUnsharedBytes))
 	encoder := &Encoder{Log: log}
 	encodeShip(t, encoder, start)
 	if err := log.Close(); err != nil { // A sender that read the log again would now fail.

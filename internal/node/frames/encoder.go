@@ -30,9 +30,12 @@ type Encoded struct {
 	large *wal.LargeBatchError
 }
 
-// IsCheap reports whether Encode would only copy, and at most maxBytes of log.
+// IsCheap reports whether Encode would read at most maxBytes of log, and wait for neither a disk nor another sender.
 func (e *Encoder) IsCheap(frame *replication.Frame, maxBytes ids.Position) bool {
-	return frame.Cursor >= frame.Limit || frame.CompressionTerm == 0 && frame.Limit-frame.Cursor <= maxBytes && e.Log.IsCached(frame.Cursor)
+	if frame.CompressionTerm != 0 {
+		maxBytes = min(maxBytes, maxUnsharedBytes)
+	}
+	return frame.Cursor >= frame.Limit || frame.Limit-frame.Cursor <= maxBytes && e.Log.IsCached(frame.Cursor)
 }
 
 // Encode reuses the memory of buffer, and advances frame.Cursor. SendRemainder must follow,

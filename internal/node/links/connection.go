@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/poller"
@@ -14,9 +13,6 @@ import (
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
-
-// maxQueuedCloses bounds the memory for a peer that opens links and reads nothing.
-const maxQueuedCloses = 4096
 
 var (
 	errUnused = errors.New("the connection's last link was closed")
@@ -43,13 +39,12 @@ type connection struct {
 	channels   []*channel
 	numbered   map[wire.LinkSelect]*channel
 	nextSerial wire.LinkSerial
-	// queue holds the channels whose frames wait while sending has the connection.
-	queue   []*channel
-	sending *channel
 	// session is nil until it is needed. heartbeat is the channel of its frames, which belong to no link.
 	session   *quiescence.Session
 	heartbeat *channel
-	sender
+	batch     batch
+	// awaitedSender has the frames that writes wait for, and grantedSender the others.
+	awaitedSender, grantedSender bulkSender
 	receiver
 	stripeState
 }
@@ -67,6 +62,8 @@ type channel struct {
 	cancel   context.CancelFunc
 	// frame is being sent. After the link is closed, nil tells the peer of that.
 	frame *replication.Frame
+	// partial is the start of a frame that arrives in parts, or nil.
+	partial []byte
 	// request is with the network's scheduler as grant.
 	request *replication.BandwidthRequest
 	grant   traffic.Request
@@ -152,73 +149,16 @@ func (ch *channel) close() {
 	}
 	c.hub.Bandwidth.Network.Cancel(&ch.grant)
 	c.channels = slices.Delete(c.channels, index, index+1)
-	c.queue = slices.DeleteFunc(c.queue, func(queued *channel) bool { return queued == ch })
+	ch.partial = nil
 	if c.receiving == ch {
 		c.receiving = nil
 	}
 	if len(c.channels) == 0 {
+		c.flushBatch() // The link may have been closed because its last frame was sent.
 		c.fail(errUnused)
 	} else if ch.isNumbered {
 		c.sendClose(ch.id)
 	}
 }
 
-func (c *connection) sendClose(id wire.LinkSelect) {
-	if len(c.queue) > len(c.channels)+maxQueuedCloses {
-		c.fail(errUnread)
-	}
-	c.submit(&channel{connection: c, id: id, isNumbered: true, lifetime: c.lifetime})
-}
-
-// submit sends ch.frame, or queues it ahead of all log that no write waits for.
-func (c *connection) submit(ch *channel) {
-	if ch.lifetime.Err() != nil {
-		return
-	}
-	if c.sending == nil {
-		c.startFrame(ch)
-		return
-	}
-	index := len(c.queue)
-	if !ch.hasGrant() {
-		index = c.findFirstGranted()
-	}
-	c.queue = slices.Insert(c.queue, index, ch)
-}
-
-// findFirstGranted returns the index in the queue at which the frames with a grant begin.
-func (c *connection) findFirstGranted() int {
-	return sort.Search(len(c.queue), func(index int) bool { return c.queue[index].hasGrant() })
-}
-
 func (ch *channel) hasGrant() bool { return ch.frame != nil && ch.frame.GrantedBytes > 0 }
-
-// finishFrame runs when the sender has ended its turn, and starts those that wait.
-func (c *connection) finishFrame(now time.Time) {
-	for index, sendError := range c.sendErrors { // Whatever these send is queued, because c.sending is still set.
-		if ch := c.turn[index]; sendError == nil {
-			ch.reportSent()
-		} else if ch.lifetime.Err() == nil {
-			ch.fail(now, sendError)
-		}
-	}
-	for _, ch := range slices.Backward(c.turn[len(c.sendErrors):]) { // They return to the head of their part of the queue.
-		index := 0
-		if ch.hasGrant() {
-			index = c.findFirstGranted()
-		}
-		c.queue = slices.Insert(c.queue, index, ch)
-	}
-	c.sending, c.turn, c.sendErrors = nil, slices.Delete(c.turn, 0, len(c.turn)), c.sendErrors[:0]
-	for c.sending == nil && len(c.queue) > 0 {
-		ch := c.queue[0]
-		c.queue = c.queue[1:]
-		c.submit(ch)
-	}
-}
-
-func (ch *channel) reportSent() {
-	if ch.frame != nil {
-		ch.replica.HandleSent(ch.frame)
-	}
-}

@@ -3,7 +3,6 @@ package links
 import (
 	"time"
 
-	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/node/quiescence"
 )
 
@@ -19,11 +18,4 @@ func (c *connection) getSession() *quiescence.Session {
 		})
 	}
 	return c.session
-}
-
-// encodeHeartbeat runs when it is the heartbeat's turn, so that a queue does not age it.
-func (c *connection) encodeHeartbeat() []byte {
-	encoded := c.session.TakeHeartbeat(clock.Now()).AppendFrame(nil)
-	c.hub.CountSentBytes(float64(len(encoded)))
-	return encoded
 }

@@ -1,12 +1,13 @@
 // Package links carries the replicas' links between hosts.
 //
 // A host dials one connection to each peer, and the links of all its logs to that peer share it, with
-// its stripes, its sender and its credit. A connection lasts as long as it has a link. A link's frames
+// its stripes, its senders and its credit. A connection lasts as long as it has a link. A link's frames
 // arrive in order, and any suffix of them is lost when it closes, as on a connection of its own.
 //
 //	hub.go         finds or dials a link's connection, and asks for bandwidth
-//	connection.go  the links of one connection, and the order of their frames
-//	sender.go      writes a frame, on the committer if that is quick
+//	connection.go  the links of one connection
+//	batch.go       writes the small frames of a round together, on the committer
+//	bulk.go        writes the other frames, on goroutines
 //	receiver.go    passes each message to its link's replica
 //	heartbeat.go   carries the one heartbeat of its quiescent links
 //	stripes.go     spreads large frames over further connections
@@ -74,6 +75,10 @@ type Hub struct {
 
 	dialed  map[wire.Endpoint]*connection
 	stripes transport.StripeRegistry
+	// unflushed holds the connections that have started a batch in this round.
+	unflushed []*connection
+	// frameBuffer only saves allocations.
+	frameBuffer []byte
 }
 
 // Dial answers with HandleConnected or HandleClosed, unless the replica has already closed link.
@@ -124,7 +129,7 @@ func (h *Hub) Close(link *replication.Link) {
 	}
 }
 
-// Send never blocks. It may call HandleSent before it returns.
+// Send never blocks. It may call HandleSent before it returns, and the frame then waits for Flush.
 func (h *Hub) Send(now time.Time, frame *replication.Frame) {
 	ch := getChannel(frame.Link)
 	if c := ch.connection; c.unansweredSince.IsZero() {

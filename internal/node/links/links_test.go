@@ -22,7 +22,10 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 const testTimeout = 20 * time.Second
@@ -35,6 +38,7 @@ type testHost struct {
 	replicas [2]*testReplica
 	// connectionCount counts the connections that it has accepted, and openCount those that remain.
 	connectionCount, openCount atomic.Int64
+	writeCount                 atomic.Int64
 
 	mutex  sync.Mutex
 	events []func(time.Time)
@@ -46,7 +50,8 @@ type testReplica struct {
 	end    Replica
 	events chan string
 	// accepted is the latest link from a peer.
-	accepted *replication.Link
+	accepted     *replication.Link
+	arrivalCount atomic.Int64
 }
 
 func (r *testReplica) Accept(string, any) *replication.Link {
@@ -56,9 +61,13 @@ func (r *testReplica) Accept(string, any) *replication.Link {
 
 func (r *testReplica) HandleConnected(*replication.Link)      { r.events <- "connected" }
 func (r *testReplica) HandleSent(*replication.Frame)          {}
-func (r *testReplica) HandleArrival(*replication.Link, int64) {}
+func (r *testReplica) HandleArrival(*replication.Link, int64) { r.arrivalCount.Add(1) }
 
 func (r *testReplica) HandleMessage(_ time.Time, _ *replication.Link, message wire.Message) {
+	if ship, isShip := message.(*wire.Ship); isShip {
+		r.events <- fmt.Sprint(len(ship.Batches), " bytes")
+		return
+	}
 	r.events <- fmt.Sprint(int(message.(*wire.Ack).Stamp))
 }
 
@@ -84,7 +93,7 @@ func startHost(t *testing.T, authority *pkitest.Authority, name string) *testHos
 	h.Hub = &Hub{
 		Lifetime: t.Context(), Dialer: &transport.Dialer{Credentials: credentials, Cluster: authority.Cluster}, Pollers: pollers,
 		Bandwidth: traffic.NewLimiters(time.Now), CreditBytes: 1 << 20, Logger: logger, Post: h.post,
-		Start: func(work func()) { go work() }, CountSentBytes: func(float64) {},
+		Start: func(work func()) { go work() }, CountSentBytes: func(float64) { h.writeCount.Add(1) },
 		FindReplica: func(log ids.LogID) *Replica {
 			if int(log) < len(h.replicas) {
 				return &h.replicas[log].end
@@ -132,6 +141,7 @@ func (h *testHost) runEvents() {
 	for _, event := range events {
 		event(time.Now())
 	}
+	h.Flush()
 }
 
 // call runs event on the committer, and waits for it.
@@ -242,60 +252,117 @@ func TestSilentConnectionIsReplacedForAllItsLinks(t *testing.T) {
 	require.Equal(t, "connections", acceptor.connectionCount.Load(), 2)
 }
 
-func TestCommitOvertakesQueuedLogThatNoWriteWaitsFor(t *testing.T) {
-	dialer, acceptor := startHosts(t)
-	links := []*replication.Link{dialer.dial(0, acceptor), dialer.dial(0, acceptor), dialer.dial(0, acceptor)}
-	dialer.call(func(now time.Time) {
-		for content, grantedBytes := range []int{1000, 1000, 0} {
-			frame := newFrame(links[content], content)
-			frame.GrantedBytes = grantedBytes
-			dialer.Send(now, frame)
-		}
-	})
-	acceptor.requireEvents(0, "0", "2", "1")
-}
-
-func TestSmallFramesOfManyLinksShareOneTurnOfTheSender(t *testing.T) {
+func TestSmallFramesOfOneRoundShareOneWrite(t *testing.T) {
 	dialer, acceptor := startHosts(t)
 	var links []*replication.Link
 	var expected []string
 	for content := range 20 {
 		links, expected = append(links, dialer.dial(0, acceptor)), append(expected, fmt.Sprint(content))
-		dialer.send(links[content], content)
 	}
-	acceptor.requireEvents(0, expected...)
-	c := getChannel(links[0]).connection
-	var turnLength int
 	dialer.call(func(now time.Time) {
-		c.sending = c.heartbeat // As while the sender is busy.
 		for content, link := range links {
 			frame := newFrame(link, content)
-			frame.GrantedBytes = 1000
+			frame.GrantedBytes = content % 2 * 1000
 			dialer.Send(now, frame)
 		}
-		c.finishFrame(now)
-		turnLength = len(c.turn)
 	})
-	require.Equal(t, "frames in the turn", turnLength, len(links))
 	acceptor.requireEvents(0, expected...)
+	dialer.call(func(time.Time) {}) // The write is counted after it is made.
+	require.Equal(t, "writes", dialer.writeCount.Load(), 1)
 }
 
-func TestFramesThatMissedTheirTurnKeepTheirOrder(t *testing.T) {
+func TestFrameIsSentAlthoughTheLastLinkClosesInItsRound(t *testing.T) {
 	dialer, acceptor := startHosts(t)
-	links := []*replication.Link{dialer.dial(0, acceptor), dialer.dial(0, acceptor), dialer.dial(0, acceptor), dialer.dial(0, acceptor)}
+	link := dialer.dial(0, acceptor)
+	dialer.call(func(now time.Time) {
+		dialer.Send(now, newFrame(link, 1))
+		dialer.Close(link)
+	})
+	acceptor.requireEvents(0, "1", "closed")
+}
+
+func TestFramesBehindAnUnfinishedWriteKeepTheirOrder(t *testing.T) {
+	dialer, acceptor := startHosts(t)
+	links := []*replication.Link{dialer.dial(0, acceptor), dialer.dial(0, acceptor), dialer.dial(0, acceptor)}
 	c := getChannel(links[0]).connection
 	dialer.call(func(now time.Time) {
-		c.sending = c.heartbeat
-		for content, grantedBytes := range []int{0, 1000, 0, 1000} {
-			frame := newFrame(links[content], content)
-			frame.GrantedBytes = grantedBytes
-			if dialer.Send(now, frame); content == 1 {
-				c.turn, c.queue = c.queue, nil
-			}
+		c.batch.isBlocked = true
+		for content, link := range links {
+			dialer.Send(now, newFrame(link, content))
 		}
-		c.finishFrame(now)
+		dialer.Close(links[1])
 	})
-	acceptor.requireEvents(0, "0", "2", "1", "3")
+	dialer.call(c.unblockBatch)
+	acceptor.requireEvents(0, "0", "2")
+}
+
+// newLargeFrame gives the replica of log 0 a batch of over 2 MiB, and returns a frame of all its log.
+func (h *testHost) newLargeFrame(link *replication.Link) *replication.Frame {
+	log, err := wal.Open(wal.Options{FS: vfs.OS, Directory: h.t.TempDir()})
+	require.NoError(h.t, err)
+	h.t.Cleanup(func() { _ = log.Close() })
+	checkpoint := record.Seal(new(record.Checkpoint).AppendTo(make([]byte, record.HeaderSize)), record.Header{Term: 1, Kind: record.KindCheckpoint})
+	entry := record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(make([]byte, 2<<20))}
+	batch := record.Seal(entry.AppendTo(make([]byte, record.HeaderSize)), record.Header{
+		Term: 1, Kind: record.KindRecords, RecordCount: 1, Start: checkpoint.End(), PreviousChecksum: checkpoint.Checksum,
+	})
+	require.NoError(h.t, log.Append(append(checkpoint.Bytes, batch.Bytes...)))
+	h.call(func(time.Time) { h.replicas[0].end.Encoder.Log = log })
+	return &replication.Frame{Link: link, Cursor: batch.Start.Position, Limit: batch.End().Position}
+}
+
+// startPausedFrame sends the first part of a frame of log 0. The others get no grant until resume.
+func startPausedFrame(dialer, acceptor *testHost, link *replication.Link) (batchBytes int, resume func()) {
+	var isPaused atomic.Bool
+	isPaused.Store(true)
+	pausedAt, frame := time.Now(), dialer.newLargeFrame(link)
+	limiters := traffic.NewLimiters(func() time.Time {
+		if isPaused.Load() {
+			return pausedAt
+		}
+		return time.Now()
+	})
+	limiters.Network.Submit(&traffic.Request{IsExclusive: true, OnGrant: func() {}}) // No grant follows while the clock stands still.
+	batchBytes, frame.GrantedBytes, frame.Priority = int(frame.Limit-frame.Cursor), 1000, traffic.NewPriority(traffic.ClassStandby)
+	dialer.send(link, 1)
+	acceptor.requireEvents(0, "1")
+	dialer.call(func(now time.Time) {
+		dialer.Bandwidth = limiters
+		dialer.Send(now, frame)
+	})
+	require.WaitUntil(dialer.t, testTimeout, "the first part has arrived", func() bool { return acceptor.replicas[0].arrivalCount.Load() > 0 })
+	return batchBytes, func() { isPaused.Store(false) }
+}
+
+func TestLargeFrameThatWaitsForGrantsDelaysNoOtherLog(t *testing.T) {
+	dialer, acceptor := startHosts(t)
+	large, small := dialer.dial(0, acceptor), dialer.dial(1, acceptor)
+	batchBytes, resume := startPausedFrame(dialer, acceptor, large)
+	dialer.send(small, 2)
+	acceptor.requireEvents(1, "2")
+	require.Equal(t, "messages of the large frame's log", len(acceptor.replicas[0].events), 0)
+	resume()
+	acceptor.requireEvents(0, fmt.Sprint(batchBytes, " bytes"))
+}
+
+func TestLinkThatClosesBetweenPartsLeavesTheConnection(t *testing.T) {
+	dialer, acceptor := startHosts(t)
+	large, small := dialer.dial(0, acceptor), dialer.dial(1, acceptor)
+	dialer.send(small, 0)
+	acceptor.requireEvents(1, "0")
+	startPausedFrame(dialer, acceptor, large)
+	dialer.call(func(time.Time) { dialer.Close(large) })
+	acceptor.requireEvents(0, "closed")
+	dialer.send(small, 2)
+	acceptor.requireEvents(1, "2")
+
+	replacement := dialer.dial(0, acceptor)
+	dialer.send(replacement, 3)
+	frame := dialer.newLargeFrame(replacement)
+	batchBytes := frame.Limit - frame.Cursor
+	dialer.call(func(now time.Time) { dialer.Send(now, frame) })
+	acceptor.requireEvents(0, "3", fmt.Sprint(int(batchBytes), " bytes"))
+	require.Equal(t, "connections", acceptor.connectionCount.Load(), 1)
 }
 
 func TestMalformedFrameEndsEveryLinkOfItsConnection(t *testing.T) {

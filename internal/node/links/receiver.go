@@ -51,9 +51,23 @@ func (c *connection) receiveFrames() {
 		} else if message == wire.Signal(wire.TypeLinkClose) {
 			ch.isNumbered = false // The peer needs no answer.
 			ch.fail(clock.Now(), io.EOF)
+		} else if part, isPart := message.(wire.LinkPart); isPart {
+			c.receivePart(ch, part)
 		} else {
 			ch.replica.HandleMessage(clock.Now(), ch.link, message)
 		}
+	}
+}
+
+// receivePart delivers the frame that part completes, or else reports the progress.
+func (c *connection) receivePart(ch *channel, part wire.LinkPart) {
+	switch message, err := c.decoder.AddPart(&ch.partial, part); {
+	case err != nil:
+		c.fail(err)
+	case message == nil:
+		ch.replica.HandleArrival(ch.link, int64(len(ch.partial)))
+	default:
+		ch.replica.HandleMessage(clock.Now(), ch.link, message)
 	}
 }
 
@@ -103,7 +117,7 @@ func (a *arrivalReporter) report(byteCount int) {
 		a.reportedAt = now
 		c.hub.Post(func(time.Time) {
 			if ch := c.receiving; ch != nil {
-				ch.replica.HandleArrival(ch.link, int64(byteCount))
+				ch.replica.HandleArrival(ch.link, int64(len(ch.partial)+byteCount))
 			}
 		})
 	}
@@ -119,6 +133,8 @@ func (a *arrivalReporter) readMessage(frames *wire.Reader, decoder *wire.LinkDec
 		return wire.Signal(frameType), nil
 	case wire.TypeLinkSelect:
 		return wire.ParseLinkSelect(body)
+	case wire.TypeLinkPart:
+		return wire.LinkPart(body), nil
 	case wire.TypeHeartbeat:
 		return wire.ParseHeartbeat(body)
 	default:

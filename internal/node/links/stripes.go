@@ -60,35 +60,29 @@ type stripeState struct {
 	received                      []stripedMessage
 	isStripedNext, isStripedTaken bool
 
-	// The sender owns the remaining fields.
-	dialing sync.Once
-	load    linkLoad
+	// bulkMutex guards load and the use of stripeWriter, whose frames must be in the order of their announcements.
+	bulkMutex sync.Mutex
+	load      linkLoad
+	dialing   sync.Once
 }
 
-// findStripes returns nil unless the next large frame should be striped. A piece takes about
-// a tick, so that the peer sees progress on a slow network.
+// findStripes returns nil unless the next large frame should be striped.
 func (c *connection) findStripes() *transport.StripeWriter {
+	c.bulkMutex.Lock()
+	defer c.bulkMutex.Unlock()
 	if c.load.update(time.Now()); !c.load.needsStripes || c.stripedFrames != nil {
 		return nil
 	}
 	c.dialing.Do(func() { c.hub.Start(c.dialStripes) })
-	stripes := c.stripeWriter.Load()
-	if stripes != nil {
-		stripes.PieceBytes = min(max(int(c.load.rate*replication.TickInterval.Seconds()), minStripedBytes), wire.MaxStripePieceBytes)
-	}
-	return stripes
+	return c.stripeWriter.Load()
 }
 
-// announceFrame must precede a frame of ch with byteCount, all of which then goes to the stripes if isStriped.
-func (c *connection) announceFrame(ch *channel, byteCount int, isStriped bool) (err error) {
-	header := c.selectLink(ch)
-	if c.load.byteCount += byteCount; isStriped {
-		header = wire.Signal(wire.TypeStriped).AppendFrame(header)
-	}
-	if len(header) > 0 {
-		_, err = c.Write(header)
-	}
-	return err
+// announceStriped must precede a frame of ch with byteCount on the stripes, and requires bulkMutex.
+// A piece takes about a tick, so that the peer sees progress on a slow network.
+func (c *connection) announceStriped(ch *channel, byteCount int) error {
+	pieceBytes := int(c.load.rate * replication.TickInterval.Seconds())
+	c.stripeWriter.Load().PieceBytes = min(max(pieceBytes, minStripedBytes), wire.MaxStripePieceBytes)
+	return c.writeSelected(ch, byteCount, wire.Signal(wire.TypeStriped).AppendFrame(nil), nil)
 }
 
 // dialStripes leaves the link with its one connection if it fails.

@@ -77,6 +77,7 @@ const (
 	TypeLinkSelect
 	TypeLinkClose // No body. It ends the selected link.
 	TypeHeartbeat
+	TypeLinkPart
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type
