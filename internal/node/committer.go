@@ -23,7 +23,7 @@ import (
 //     goes on without it.
 //   - A link is closed, and the read view published, before any other output of the same event is acted on.
 //   - A commit starts no goroutine and uses no channel.
-//   - A round visits only the active replicas, and one write of the journal serves all that wait for it.
+//   - A round visits only the replicas that have had an event. One write to each peer, and one of the journal, serve them all.
 //
 // See journal/commit-path.md.
 const committerIndex = 0
@@ -47,13 +47,10 @@ type committer struct {
 	queue    eventQueue
 	hostCore *hostcore.Core
 	timers   timerHeap
-	// dueReplicas only saves allocations.
-	dueReplicas []*Replica
-	// active holds the replicas that have had an event in this round, or are busy.
-	active []*Replica
-	// hasEvents is set by each event whose output has not been taken.
-	hasEvents bool
-	ready     replication.Ready
+	tickQueue
+	// active holds the replicas whose output has yet to be taken, and unsealed those whose next depends only on the time.
+	active, unsealed []*Replica
+	ready            replication.Ready
 	// awaitedCount is the number of replicas that commits wait for.
 	awaitedCount int
 	// deferrableCount is the number of replicas with deferrable work.
@@ -100,7 +97,7 @@ func (h *Host) postEvents(events ...event) {
 
 // activate returns the state machine, whose output this round will take.
 func (r *Replica) activate() *replication.Node {
-	if r.host.hasEvents = true; !r.isActive {
+	if !r.isActive {
 		r.isActive, r.host.active = true, append(r.host.active, r)
 	}
 	return r.core
@@ -121,25 +118,21 @@ func (h *Host) commit() {
 		}
 	}
 	now = h.runEvents(now)
-	// Sending a frame is an event too, also for another replica on the same connection.
-	for h.hasEvents = true; h.hasEvents; {
-		h.hasEvents = false
-		for _, r := range h.active {
-			r.processOutput(now)
+	h.tickReplicas(now)
+	for index := 0; ; index++ { // Output causes further events, so the list grows.
+		if index == len(h.active) {
+			if h.processCoreOutput(now); index == len(h.active) {
+				break
+			}
 		}
-		if !h.hasEvents {
-			h.processCoreOutput(now)
-		}
+		h.active[index].processOutput(now)
 	}
+	h.active = slices.Delete(h.active, 0, len(h.active))
 	h.hub.Flush()
-	h.active = slices.DeleteFunc(h.active, func(r *Replica) bool {
-		interval := r.getTickInterval()
-		if interval < r.tickInterval {
-			r.scheduleTick(now, replication.TickInterval)
-		}
-		r.isActive = interval == replication.TickInterval // The output of a busy replica also depends on the time.
-		return !r.isActive
-	})
+	for _, r := range h.unsealed {
+		r.activate()
+	}
+	h.unsealed = slices.Delete(h.unsealed, 0, len(h.unsealed))
 	if h.writingCount == 0 && len(h.journalRequests) > 0 {
 		h.startJournalWrite()
 	}
@@ -147,13 +140,23 @@ func (h *Host) commit() {
 
 func (r *Replica) processOutput(now time.Time) {
 	h := r.host
+	r.isActive = false
 	r.core.TakeReady(now, &h.ready)
 	r.dispatch(now, &h.ready)
 	h.hostCore.HandleOutput(now, r.opened, &h.ready)
 	h.ready.Reset()
+	if r.isActive {
+		return
+	}
 	// If a quiescent replica counted, each burst of heartbeats would start busy-polling.
 	setCounted(&h.awaitedCount, &r.isAwaited, r.core.IsAwaited() && !r.core.IsQuiescent())
 	setCounted(&h.deferrableCount, &r.isDeferrable, r.core.HasOnlyDeferrableWork())
+	if r.getTickInterval() < r.tickInterval {
+		r.scheduleTick(now, replication.TickInterval)
+	}
+	if r.core.HasOpenBatch() {
+		h.unsealed = append(h.unsealed, r)
+	}
 }
 
 // setCounted sets flag to value. count is the number of such flags that are true.

@@ -50,6 +50,8 @@ type Replica struct {
 	isDeferrable bool
 	// isViewStale is true after an event that may have changed what can be read.
 	isViewStale bool
+	// isTickDue is true while the replica is in tickQueue.dueReplicas.
+	isTickDue bool
 	// timerIndex is its index in committer.timers, or -1.
 	timerIndex   int
 	nextTickAt   time.Time

@@ -10,26 +10,23 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 )
 
-// An overloaded host pauses for tickPauseFactor times the length of a tick. Fewer than minOverloadReplicas are slow only if the process was.
+// The ticks of one round take minTickBudget, or 1/tickBudgetDivisor of the time since the last ones if that is more. So they delay
+// a commit little, and thousands that are due leave time for the messages that they wait for. See journal/estate-throughput.md.
 const (
-	minOverloadReplicas = 512
-	tickPauseFactor     = 8
-	maxTickPause        = 250 * time.Millisecond
+	minTickBudget     = 100 * time.Microsecond
+	tickBudgetDivisor = 3
 )
 
-// getTickPause returns for how long no tick follows one that took duration. Otherwise thousands of replicas that
-// wait for a message, as after a cold start, would leave no time to handle it. See journal/bugs/bug-ticks-pile-up.md.
-func getTickPause(replicaCount int, duration time.Duration) time.Duration {
-	if replicaCount < minOverloadReplicas || duration <= replication.TickInterval {
-		return 0
-	}
-	return min(tickPauseFactor*duration, maxTickPause)
+// tickQueue holds the replicas whose ticks are due, in order.
+type tickQueue struct {
+	dueReplicas []*Replica
+	// waitingSince is when the first of them began to wait.
+	waitingSince time.Time
 }
 
 // maxFullRateCount is the most replicas with deferrable work that a host ticks at the full rate. See journal/cold-start.md.
 const maxFullRateCount = 64
 
-// getTickInterval also decides whether each round visits the replica.
 func (r *Replica) getTickInterval() time.Duration {
 	interval := r.core.GetTickInterval()
 	if r.isDeferrable && r.host.deferrableCount > maxFullRateCount {
@@ -43,13 +40,8 @@ func (h *Host) startTicker() {
 	// At most one tick is queued. Otherwise ticks that take longer than their interval make each round longer than the last.
 	var isQueued atomic.Bool
 	runTick := func(now time.Time) {
-		startedAt := time.Now()
-		replicaCount := h.tickReplicas(now)
-		if pause := getTickPause(replicaCount, time.Since(startedAt)); pause > 0 {
-			time.AfterFunc(pause, func() { isQueued.Store(false) })
-		} else {
-			isQueued.Store(false)
-		}
+		h.tickHost(now)
+		isQueued.Store(false)
 	}
 	h.ticker = time.AfterFunc(time.Hour, func() {
 		if h.lifetime.Err() != nil {
@@ -65,25 +57,43 @@ func (h *Host) startTicker() {
 	h.ticker.Reset(0)
 }
 
-func (h *Host) tickReplicas(now time.Time) (replicaCount int) {
+// tickHost runs the host's timers, and queues the replicas that are due.
+func (h *Host) tickHost(now time.Time) {
 	h.nextTickAt = now.Add(time.Hour)
 	h.hostCore.Tick(now)
 	h.advanceTicker(now, now.Add(h.hostCore.GetTickInterval()))
-	due := h.dueReplicas
+	if len(h.dueReplicas) == 0 {
+		h.waitingSince = time.Now()
+	}
 	for len(h.timers) > 0 && h.timers[0].nextTickAt.Sub(now) < replication.TickInterval/2 { // The timer has another clock than now.
-		due = append(due, heap.Pop(&h.timers).(*Replica))
+		r := heap.Pop(&h.timers).(*Replica)
+		r.isTickDue, h.dueReplicas = true, append(h.dueReplicas, r)
 	}
-	for _, r := range due {
-		r.startEvent()
-		h.hostCore.TickReplica(now, r.opened)
-		r.noteLogChanges(now)
-		r.scheduleTick(now, r.getTickInterval())
-	}
-	h.dueReplicas = slices.Delete(due, 0, len(due))
 	if len(h.timers) > 0 {
 		h.advanceTicker(now, h.timers[0].nextTickAt)
 	}
-	return len(due)
+}
+
+// tickReplicas runs the ticks of one round.
+func (h *Host) tickReplicas(now time.Time) {
+	if len(h.dueReplicas) == 0 {
+		return
+	}
+	startedAt := time.Now()
+	deadline := startedAt.Add(max(minTickBudget, startedAt.Sub(h.waitingSince)/tickBudgetDivisor))
+	for h.waitingSince = startedAt; len(h.dueReplicas) > 0 && h.waitingSince.Before(deadline); h.waitingSince = time.Now() {
+		r := h.dueReplicas[0]
+		r.isTickDue, h.dueReplicas[0], h.dueReplicas = false, nil, h.dueReplicas[1:]
+		if r.lifetime.Err() == nil {
+			r.startEvent()
+			h.hostCore.TickReplica(now, r.opened)
+			r.noteLogChanges(now)
+			r.scheduleTick(now, r.getTickInterval())
+		}
+	}
+	if len(h.dueReplicas) > 0 {
+		h.pollers.Wake(committerIndex)
+	}
 }
 
 // scheduleTick keeps the phase of the ticks that an idle replica skips, so a record
@@ -93,7 +103,7 @@ func (r *Replica) scheduleTick(now time.Time, interval time.Duration) {
 		heap.Remove(&r.host.timers, r.timerIndex)
 	}
 	r.tickInterval = interval
-	if interval == replication.NoTick || r.lifetime.Err() != nil {
+	if interval == replication.NoTick || r.isTickDue || r.lifetime.Err() != nil {
 		return
 	}
 	r.nextTickAt = now.Add(interval - now.Sub(r.host.startedAt)%replication.TickInterval)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/poller"
 )
 
@@ -17,7 +16,7 @@ func (h *Host) countQueuedTicks() (tickCount int) {
 	defer h.queue.mutex.Unlock()
 	for _, queued := range h.queue.events {
 		name := runtime.FuncForPC(reflect.ValueOf(queued.run).Pointer()).Name()
-		if strings.Contains(name, "startTicker") || strings.Contains(name, "tickReplicas") {
+		if strings.Contains(name, "startTicker") {
 			tickCount++
 		}
 	}
@@ -38,11 +37,4 @@ func TestLongRoundQueuesOneTick(t *testing.T) {
 	if tickCount := host.countQueuedTicks(); tickCount > 1 {
 		t.Errorf("%d ticks are queued, expected at most 1", tickCount)
 	}
-}
-
-func TestOnlyASlowTickOfManyReplicasPausesTheNext(t *testing.T) {
-	require.Equal(t, "the pause after a suspension", getTickPause(1, time.Second), 0)
-	require.Equal(t, "the pause after a tick within its interval", getTickPause(2000, 9*time.Millisecond), 0)
-	require.Equal(t, "the pause after a slow tick", getTickPause(2000, 20*time.Millisecond), 160*time.Millisecond)
-	require.Equal(t, "the longest pause", getTickPause(2000, time.Minute), maxTickPause)
 }

@@ -211,7 +211,7 @@ func (n *Node) GetTickInterval() time.Duration {
 	switch f := &n.follower; {
 	case n.period != nil:
 		return n.getQuiescentTickInterval()
-	case n.primary != nil && n.primary.isIdle():
+	case n.primary != nil && n.primary.hasNoWork():
 		return IdleTickInterval
 	case n.primary != nil:
 		return TickInterval

@@ -86,6 +86,9 @@ func (n *Node) TakeReady(now time.Time, ready *Ready) {
 	n.ready.Reset()
 }
 
+// HasOpenBatch reports whether a later TakeReady will seal a batch without any further event.
+func (n *Node) HasOpenBatch() bool { return n.primary != nil && !n.primary.sequencer.isBatchEmpty() }
+
 func (r *Ready) add(other *Ready) {
 	r.Closes = append(r.Closes, other.Closes...)
 	r.Dials = append(r.Dials, other.Dials...)
