@@ -127,7 +127,7 @@ func (p *primary) sendArchiveOrders(now time.Time) {
 // finishIdleSegment ends a segment whose oldest record would otherwise wait for longer than archive_interval.
 func (p *primary) finishIdleSegment(now time.Time) {
 	node, checkpoint := p.node, p.node.log.GetState().LastCheckpoint
-	if !p.archive.ObserveLastSegment(now, &node.getPolicy().Archive, checkpoint, p.sequencer.end.Offset, node.getArchiveTickInterval()) ||
+	if !p.archive.ObserveLastSegment(now, &node.getPolicy().Archive, checkpoint, p.sequencer.end.Offset, node.getMaintenanceTimeout()) ||
 		p.refusal != nil || p.sequencer.producers == nil {
 		return
 	}

@@ -54,6 +54,8 @@ type follower struct {
 	urgent bool
 	// isRepairRejected is true if a peer's batches did not fit the log around the damage at the last repair.
 	isRepairRejected bool
+	// limits are those of the last Ship.
+	limits wire.Limits
 	// primaryFirst is the position from which a primary last could supply log.
 	primaryFirst ids.Position
 	// primarySaved is the saved point that a primary last reported.
@@ -115,6 +117,7 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 		}
 	}
 	node.keeper.SetLimits(ship.Limits)
+	f.limits = ship.Limits
 	f.echo, f.urgent, f.primaryFirst = ship.Stamp, ship.Urgent, ship.First
 	f.echoedAt, f.arrivingBytes = now, 0
 	f.observeContention(now, ship)

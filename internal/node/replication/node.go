@@ -122,7 +122,7 @@ type Node struct {
 	// resumedAt is when this process was last itself paused.
 	resumedAt          time.Time
 	savedPointInterval time.Duration
-	maintenance        timer
+	maintenance        maintenanceState
 	receiverCount      int
 }
 
@@ -188,20 +188,10 @@ func (n *Node) Tick(now time.Time) {
 		n.follower.tick(now)
 	}
 	n.recordSavedPoint(now)
-	if n.member != nil && !n.follower.isDiscarding && n.maintenance.fire(now, maintenanceInterval) {
-		if n.primary != nil {
-			n.primary.sendArchiveOrders(now)
+	if n.member != nil && !n.follower.isDiscarding && n.maintenance.review.fire(now, maintenanceInterval) {
+		if n.maintainIfDue(now); !n.halted {
+			n.reviewQuiescence(now)
 		}
-		if n.halted {
-			return
-		}
-		n.runArchiveJobs(now)
-		n.maintainHistory(now)
-		n.reviewLinkedNeeds(now)
-		if n.primary != nil {
-			n.primary.runMaintenance(now)
-		}
-		n.reviewQuiescence(now)
 	}
 }
 

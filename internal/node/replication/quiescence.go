@@ -26,8 +26,8 @@ const (
 	maxAwaitedSilence = 500 * time.Millisecond
 	// relaySilence is less than the timeout of package routing.
 	relaySilence = 200 * time.Millisecond
-	// maxArchiveTickInterval is for a quiescent log with an archive, whose worker waits for its turns.
-	maxArchiveTickInterval = time.Second
+	// maxSpaceLevel is the most free segments that any decision tells apart.
+	maxSpaceLevel = 2
 )
 
 type quiescenceState struct {
@@ -45,7 +45,7 @@ type quiescenceState struct {
 type storageState struct {
 	first, stored, damageStart, damageEnd ids.Position
 	suspectedCount                        int
-	// spaceLevel counts the free segments, up to the most that any decision tells apart.
+	// spaceLevel counts the free segments, up to maxSpaceLevel.
 	spaceLevel int64
 	hasError   bool
 }
@@ -64,7 +64,7 @@ func (n *Node) getSpaceLevel(freeBytes int64) int64 {
 	if freeBytes <= 0 {
 		return -1
 	}
-	return min(freeBytes/n.getPolicy().SegmentBytes, 2)
+	return min(freeBytes/n.getPolicy().SegmentBytes, maxSpaceLevel)
 }
 
 // IsQuiescent reports whether the node's links exchange no heartbeats of their own.
@@ -92,16 +92,8 @@ func (n *Node) reviewQuiescence(now time.Time) {
 		n.stableTickInterval = max(deadline.Sub(now), maintenanceInterval)
 	}
 	if n.getPolicy().Archive.URL != "" {
-		n.stableTickInterval = min(n.stableTickInterval, n.getArchiveTickInterval())
+		n.stableTickInterval = min(n.stableTickInterval, n.getMaintenanceTimeout())
 	}
-}
-
-// getArchiveTickInterval returns the longest time until the next maintenance of a log with an archive.
-func (n *Node) getArchiveTickInterval() time.Duration {
-	if n.period == nil {
-		return maintenanceInterval
-	}
-	return min(max(n.getPolicy().Archive.GetInterval()/10, dormantTickInterval), maxArchiveTickInterval)
 }
 
 func (n *Node) getQuiescentTickInterval() time.Duration {
@@ -177,8 +169,7 @@ func (n *Node) HandleQuiescence(now time.Time, session *quiescence.Session, offe
 func (n *Node) isStable(now time.Time) bool {
 	state, storage := n.log.GetState(), n.describeStorage()
 	if n.HasDiskRequests() || n.identity != n.disk.storedIdentity || state.Stored != state.End || n.log.GetSaved() != n.saved ||
-		storage.damageEnd > 0 || storage.suspectedCount > 0 || len(n.log.ListUnstoredReleases()) > 0 || len(n.log.ListDetached()) > 0 ||
-		!n.backfill.IsComplete || n.keeper.GetDirectory().Verification.Epoch != 0 {
+		n.hasHistoryWork(&storage) {
 		return false
 	}
 	if n.primary != nil {
@@ -274,6 +265,7 @@ func (n *Node) observeMessage(now time.Time, link *Link, message wire.Message) {
 			n.Wake(now)
 		}
 	default:
+		n.maintenance.hasMessage = true
 		n.Wake(now)
 	}
 }
