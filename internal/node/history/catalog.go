@@ -66,12 +66,13 @@ func (k *Keeper) UpdateCatalog(r *Replica, peers []Peer) {
 }
 
 // findExistingLog returns the log that a holder may have for the windows that were set in windowsEpoch.
-// Absent log without a record is no gap to a reader.
+// Absent log is a gap to a reader only if it is known to have a record. The offset of its end may be just a lower bound.
 func (k *Keeper) findExistingLog(windowsEpoch ids.Epoch) ids.RangeSet {
 	if k.directory == nil || k.directory.Epoch < windowsEpoch {
 		return everything
 	}
-	return everything.Subtract(slices.DeleteFunc(slices.Clone(k.directory.Absent), func(r ids.Range) bool { return r.First.Offset == r.End.Offset && r.First.Offset > 0 }))
+	mayLackRecords := func(r ids.Range) bool { return r.First.Offset >= r.End.Offset && r.First.Offset > 0 }
+	return everything.Subtract(slices.DeleteFunc(slices.Clone(k.directory.Absent), mayLackRecords))
 }
 
 // GetCatalog returns the catalog for the present log. It hides trimmed records at once, although their segments are released later.

@@ -146,6 +146,7 @@ func TestNodeIsCompleteOnlyByThePrimarysWord(t *testing.T) {
 
 func TestCatalogCallsReleasedOnlyWhatNobodyClaims(t *testing.T) {
 	markers := ids.RangeSet{{First: ids.Point{Position: 8990, Offset: 900}, End: makePoint(900)}}
+	unknownEnd := ids.RangeSet{{First: makePoint(880), End: ids.Point{Position: 8900, Offset: 850}}}
 	for name, test := range map[string]struct {
 		directory                  *wire.Directory
 		firstClaimed, firstOfReads ids.Offset
@@ -154,6 +155,7 @@ func TestCatalogCallsReleasedOnlyWhatNobodyClaims(t *testing.T) {
 		"absent before the window":     {&wire.Directory{Epoch: 5, Absent: makeRanges(0, 700)}, 700, 700},
 		"absent inside the window":     {&wire.Directory{Epoch: 5, Absent: makeRanges(0, 800)}, 800, 800},
 		"absent markers are no gap":    {&wire.Directory{Epoch: 5, Absent: makeRanges(0, 800).Union(markers)}, 800, 800},
+		"a gap of unknown length":      {&wire.Directory{Epoch: 5, Absent: makeRanges(0, 800).Union(unknownEnd)}, 800, 800},
 		"directory of a former window": {&wire.Directory{Epoch: 3, Absent: makeRanges(0, 900)}, 500, 500},
 	} {
 		r := newReplica()
