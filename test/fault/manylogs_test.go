@@ -42,7 +42,17 @@ func (l *countedLog) appendNext(c *clustertest.Cluster) error {
 // requireRecords reads the whole log from one node.
 func (l *countedLog) requireRecords(t *testing.T, c *clustertest.Cluster, node string) {
 	t.Helper()
-	reader := l.NewReader(client.ReadOptions{Node: node, MinOffset: new(client.Offset(l.savedCount.Load() - 1))})
+	last := client.Offset(l.savedCount.Load() - 1)
+	require.WaitUntil(t, clustertest.Timeout, node+" has caught up on "+l.GetLogName(), func() bool { // A read waits only 3 s for that.
+		reader := l.NewReader(client.ReadOptions{Node: node, From: &last, MinOffset: &last})
+		defer reader.Close()
+		_, err := reader.Next(c.NewContext())
+		if !errors.Is(err, client.ErrLagging) {
+			require.NoError(t, err)
+		}
+		return err == nil
+	})
+	reader := l.NewReader(client.ReadOptions{Node: node, MinOffset: &last})
 	defer reader.Close()
 	ctx := c.NewContext()
 	for offset := range l.savedCount.Load() {
