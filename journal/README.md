@@ -17,7 +17,7 @@ has the current figures.
 | [host-state-machine](host-state-machine.md) | Who speaks to the witnesses for a node's logs, and when is a replica created, stopped or deleted? |
 | [quiescence](quiescence.md) | What does an idle log cost, and how does it stay fresh without messages? |
 | [cold-start](cold-start.md) | Why does a cluster collapse when thousands of logs wake at once? |
-- [Limits for one log: `max_write_rate` and `max_bytes`](log-quotas.md)
+| [certificates-in-use](certificates-in-use.md) | How does the cluster know which certificates its clients have, and change its authority or start on empty volumes safely? |
 | [log-quotas](log-quotas.md) | How do `max_write_rate` and `max_bytes` limit one log, and what counts against them? |
 | [many-logs-commands](many-logs-commands.md) | How does a command or an HTTP request reach one log of many, and never the wrong one? |
 | [placement](placement.md) | Which nodes get a log, and how does a move survive a new leader and keep the last copies? |
@@ -293,6 +293,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
 - [The copy of a large batch timed out although its source was sending](bugs/bug-large-batch-times-out.md)
 - [Nodes released an idle log on a stale listing](bugs/bug-idle-log-released-on-a-stale-listing.md)
+- [A test took a lagging standby for a failure](bugs/bug-test-took-a-lagging-standby-for-a-failure.md)
 - [A hung S3 fault blocked a test's cleanup](bugs/bug-hung-s3-fault-blocks-the-test-cleanup.md)
 - [A node released the last copy after a read of its object had failed](bugs/bug-last-copy-released-after-failed-read.md)
 - [A late acknowledgement failed every test of a fast link](bugs/bug-late-acknowledgement-fails-link-test.md)

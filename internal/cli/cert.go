@@ -59,6 +59,10 @@ func defineIssuance(command *cobra.Command, run func(*provision.Issuer, []string
 	return command
 }
 
+func newTemporaryRequest() pki.Request {
+	return pki.Request{Role: pki.RoleMonitor, Name: "issuer-" + strings.ToLower(rand.Text()), Validity: units.Day}
+}
+
 // consultCluster sets issuer.Revocations, and returns an error if they may be incomplete. That is a *topology.RefusalError if the
 // cluster does not accept the issuer's certificates. It uses a temporary one if it can, because the caller's own may be expired or revoked.
 func consultCluster(command *cobra.Command, issuer *provision.Issuer) error {
@@ -68,8 +72,7 @@ func consultCluster(command *cobra.Command, issuer *provision.Issuer) error {
 	}
 	var credentials *pki.Credentials
 	if issuer.CanSign() {
-		request := pki.Request{Role: pki.RoleMonitor, Name: "issuer-" + strings.ToLower(rand.Text()), Validity: units.Day}
-		credentials, err = issuer.IssueCredentials(request)
+		credentials, err = issuer.IssueCredentials(newTemporaryRequest())
 	} else {
 		credentials, err = pki.Load(clientContext.TLS)
 	}
@@ -88,6 +91,7 @@ func consultCluster(command *cobra.Command, issuer *provision.Issuer) error {
 	if err != nil {
 		return errors.New("no process of the cluster reported its revocations")
 	}
+	issuer.Cluster = &status.Configuration.Cluster
 	if issuer.Revocations, issuer.HasCurrentRevocations = status.Configuration.Revocations, status.WitnessMajority; !status.WitnessMajority {
 		return errors.New("no witness majority confirmed the revocations")
 	}
@@ -140,9 +144,18 @@ func newCertListCommand() *cobra.Command {
 		Short: "Show the certificates that were issued",
 		Long: `Show the latest certificate of each bundle, in the cluster directory or written elsewhere.
 EXPIRES includes its issuers. REVOKED is ? (null) if no witness majority answers.
-'check' warns before the certificate of a process, or your own, expires.`,
+
+With --in-use, show what the hosts really have: the certificate of each process,
+and the last one that the servers have seen from each client's name on each host.
+'check' warns before one of those expires.`,
 		Args: cobra.NoArgs,
-		RunE: listCertificates,
+	}
+	isInUse := command.Flags().Bool("in-use", false, "ask the servers which certificates they have seen")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *isInUse {
+			return runWithClusterClient(listCertificatesInUse)(command, arguments)
+		}
+		return listCertificates(command, arguments)
 	}
 	addJSONFlag(command)
 	return command
@@ -190,24 +203,33 @@ func listCertificates(command *cobra.Command, _ []string) error {
 func newCertRenewCommand() *cobra.Command {
 	var hosts []string
 	command := &cobra.Command{
-		Use:   "renew NAME|DIRECTORY...",
+		Use:   "renew --all | NAME|DIRECTORY...",
 		Short: "Replace the keys and certificates of bundles",
 		Long: `Give each bundle a new key and certificate, even if the old one has expired or is
 revoked. Give a name from 'cert list', or the path of a bundle. After a revocation
 by name, the cluster must answer, or the context must list that revocation.
 With an external authority, this writes a new signing request for a revoked name.
+--all omits the bundles that are revoked, or whose process has left the cluster.
 
 Then copy the bundle's tls directory over the one on its host. Running processes
 and Go clients use it for new connections within a second, and keep their open
 ones. The old certificate stays valid until it expires or is revoked.`,
 		Example: "  epochlog cert renew main-1 main-2 admin",
-		Args:    cobra.MinimumNArgs(1),
 	}
+	isAll := command.Flags().Bool("all", false, "renew every bundle that is still where it was written")
 	command.Flags().StringSliceVar(&hosts, "host", nil, "add a DNS `name` or IP address to the certificate of a node, a witness or 'postgres serve'")
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if *isAll == (len(arguments) > 0) || *isAll && len(hosts) > 0 {
+			return newUsageError("expected the names or directories of bundles, or else --all without --host")
+		}
+		return nil
+	}
 	return defineIssuance(command, func(issuer *provision.Issuer, arguments []string) error {
-		renewed := []provision.Bundle{}
 		var failures error
 		var directories []string
+		if *isAll {
+			directories, failures = listCurrentBundles(command, issuer)
+		}
 		for _, argument := range arguments {
 			if strings.ContainsRune(argument, filepath.Separator) || argument == "." {
 				directories = append(directories, argument)
@@ -216,20 +238,40 @@ ones. The old certificate stays valid until it expires or is revoked.`,
 			found, err := issuer.FindBundleDirectories(argument)
 			directories, failures = append(directories, found...), errors.Join(failures, err)
 		}
-		for _, directory := range directories {
-			if bundle, err := issuer.Renew(directory, hosts); err != nil {
-				failures = errors.Join(failures, err)
-			} else if bundle.SigningRequest != "" {
-				renewed = append(renewed, bundle)
-				writeBundleInstructions(command.ErrOrStderr(), bundle)
-			} else {
-				renewed = append(renewed, bundle)
-				printProgress(command, "%s: replaced the certificate with serial %s", bundle.Name, bundle.ReplacedSerial)
-			}
-		}
+		renewed, err := renewBundles(command, issuer, directories, hosts)
 		if len(renewed) == 0 {
-			return failures
+			return errors.Join(failures, err)
 		}
-		return errors.Join(failures, printReport(command, renewed, func(output io.Writer) { writeBundleTable(output, renewed) }))
+		return errors.Join(failures, err, printReport(command, renewed, func(output io.Writer) { writeBundleTable(output, renewed) }))
 	})
+}
+
+// listCurrentBundles needs the current revocations, because a renewal ends one.
+func listCurrentBundles(command *cobra.Command, issuer *provision.Issuer) ([]string, error) {
+	if !issuer.HasCurrentRevocations {
+		return nil, topology.Refuse("no witness majority says which bundles are revoked; name those to renew in `epochlog cert renew`")
+	}
+	directories, omitted, err := issuer.ListCurrentBundles()
+	if err != nil {
+		return nil, err
+	}
+	for _, reason := range omitted {
+		printProgress(command, "omitted: %s", reason)
+	}
+	return directories, nil
+}
+
+func renewBundles(command *cobra.Command, issuer *provision.Issuer, directories, hosts []string) (renewed []provision.Bundle, failures error) {
+	for _, directory := range directories {
+		if bundle, err := issuer.Renew(directory, hosts); err != nil {
+			failures = errors.Join(failures, err)
+		} else if bundle.SigningRequest != "" {
+			renewed = append(renewed, bundle)
+			writeBundleInstructions(command.ErrOrStderr(), bundle)
+		} else {
+			renewed = append(renewed, bundle)
+			printProgress(command, "%s: replaced the certificate with serial %s", bundle.Name, bundle.ReplacedSerial)
+		}
+	}
+	return renewed, failures
 }

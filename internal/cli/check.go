@@ -84,6 +84,7 @@ func checkCluster(command *cobra.Command, timeout time.Duration, options admin.C
 	defer client.Close()
 	client.ReplyTimeout = timeout
 	options.Context, options.ClientCertificateExpiry = clientContext, credentials.GetIdentity().NotAfter
+	options.ClientSerial = credentials.GetIdentity().Serial
 	if name := getLogName(command); name != "" && !isLogPattern(name) {
 		return client.ForLog(name).CheckLog(command.Context(), options)
 	}

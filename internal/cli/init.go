@@ -26,6 +26,8 @@ type initReport struct {
 	Context  string             `json:"context"`
 	Bundles  []provision.Bundle `json:"bundles"`
 	Warnings []string           `json:"warnings"`
+	// NeedsBootstrap is true if the bundles have no data.
+	NeedsBootstrap bool `json:"needs_bootstrap,omitempty"`
 	// Archive is the archive that the log default continues, if any, and Logs has those of the other logs.
 	Archive *archiveReport   `json:"archive,omitempty"`
 	Logs    []*archiveReport `json:"logs,omitempty"`
@@ -34,6 +36,7 @@ type initReport struct {
 func newInitCommand() *cobra.Command {
 	var directory, rootsPath string
 	var source restoreFlags
+	var hasEmptyVolumes bool
 	command := &cobra.Command{
 		Use:   "init TOPOLOGY.toml",
 		Short: "Create a cluster: its authority, and a bundle for each process",
@@ -49,7 +52,7 @@ Records that were saved after the archive's end are lost, and their offsets are 
 		Example: "  epochlog init topology.toml --output cluster",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			report := initReport{Warnings: []string{}}
+			report := initReport{Warnings: []string{}, NeedsBootstrap: hasEmptyVolumes}
 			cluster, err := createCluster(command, arguments[0], directory, rootsPath, &source, &report)
 			if err != nil {
 				return err
@@ -74,7 +77,9 @@ Records that were saved after the archive's end are lost, and their offsets are 
 	}
 	command.Flags().StringVarP(&directory, "output", "o", filepath.Dir(config.DefaultContextPath), "`directory` to write")
 	command.Flags().StringVar(&rootsPath, "external-authority", "", "trust the root certificates in this PEM `file`, and write signing requests for that authority")
+	command.Flags().BoolVar(&hasEmptyVolumes, "empty-volumes", false, "put no data in the bundles, and start the cluster with 'bootstrap'")
 	source.addTo(command.Flags())
+	command.MarkFlagsMutuallyExclusive("empty-volumes", "from-archive")
 	addJSONFlag(command)
 	return command
 }
@@ -86,6 +91,7 @@ func createCluster(command *cobra.Command, topologyPath, directory, rootsPath st
 	if err = cmp.Or(err, source.validate()); err != nil {
 		return nil, err
 	}
+	description.HasEmptyVolumes = report.NeedsBootstrap
 	var rootsPEM []byte
 	if rootsPath != "" {
 		if rootsPEM, err = os.ReadFile(rootsPath); err != nil {
@@ -125,12 +131,16 @@ func (r *initReport) writeText(output io.Writer) {
 	if r.Bundles[0].SigningRequest != "" {
 		fmt.Fprintln(output, "First have your authority sign each tls/request.csr, and save the result beside it as certificate.pem.")
 	}
+	nextCommand := "status"
+	if r.NeedsBootstrap {
+		nextCommand = "bootstrap"
+	}
 	fmt.Fprintf(output, `Copy the bundle of each node and witness to its host, and there run one of:
   sudo epochlog install NAME                (as a systemd service)
   epochlog ROLE --config NAME/config.toml
 Then, here:
-  epochlog status --context %s
-`, quoteShellWord(r.Context))
+  epochlog %s --context %s
+`, nextCommand, quoteShellWord(r.Context))
 }
 
 var plainShellWord = regexp.MustCompile(`^[\w./-]+$`)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -32,6 +33,7 @@ const profileDirectoryVariable = "EPOCHLOG_PROFILE_DIRECTORY"
 type service struct {
 	serve       func(context.Context, http.Handler) error
 	api, health http.Handler
+	credentials *pki.Credentials
 }
 
 func newNodeCommand() *cobra.Command {
@@ -53,7 +55,7 @@ The witnesses decide whether it is the primary or a standby. It logs to stderr.`
 			go receiver.RunEmbedded(ctx, server.ListReplicas, process.Name, logger)
 			return server.Serve(ctx, handler)
 		}
-		return &service{serve: serve, api: httpapi.NewNodeHandler(server, process), health: httpapi.NewNodeHealthHandler(server)}, nil
+		return &service{serve, httpapi.NewNodeHandler(server, process), httpapi.NewNodeHealthHandler(server), server.GetCredentials()}, nil
 	})
 }
 
@@ -69,7 +71,7 @@ func newWitnessCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return &service{serve: server.Serve, api: httpapi.NewWitnessHandler(server, process), health: httpapi.NewWitnessHealthHandler(server)}, nil
+		return &service{server.Serve, httpapi.NewWitnessHandler(server, process), httpapi.NewWitnessHealthHandler(server), server.GetCredentials()}, nil
 	})
 }
 
@@ -172,11 +174,20 @@ func (r *processRunner) runProcess(ctx context.Context, process *config.Process,
 	if err := devcluster.ApplyDiskLimits(); err != nil {
 		return err
 	}
+	err := r.serveProcess(ctx, process, logger)
+	if errors.Is(err, witness.ErrBootstrapped) {
+		return r.serveProcess(ctx, process, logger)
+	}
+	return err
+}
+
+func (r *processRunner) serveProcess(ctx context.Context, process *config.Process, logger *slog.Logger) error {
 	opened, err := r.open(process, logger)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	persistSeenClients(ctx, opened.credentials.GetSeenClients(), process.DataDirectory, logger)
 	if process.HealthAddress != "" {
 		group.Go(func() error {
 			listener, err := net.Listen("tcp", process.HealthAddress)

@@ -85,9 +85,11 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Deployment:", []*cobra.Command{
 		newInitCommand(),
 		newInstallCommand(),
+		newBootstrapCommand(),
 		newNodeCommand(),
 		newWitnessCommand(),
 		newCertCommand(),
+		newAuthorityCommand(),
 		newAccessCommand(),
 		newVersionCommand(),
 	})

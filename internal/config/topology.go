@@ -19,6 +19,8 @@ type Topology struct {
 	Witnesses []Node
 	// Links are emulated by a development cluster, and otherwise ignored.
 	Links []Link
+	// HasEmptyVolumes is set by a flag of `init`, not by the file.
+	HasEmptyVolumes bool `toml:"-"`
 }
 
 // Node describes a data node or a witness to provision. The fields from ListenAddress to

@@ -219,6 +219,9 @@ func (h *Host) runNativeRead(ctx context.Context, client *pki.Identity, log ids.
 // GetCredentials returns the node's certificate.
 func (r *Replica) GetCredentials() *pki.Credentials { return r.host.credentials }
 
+// GetCredentials returns the node's certificate.
+func (h *Host) GetCredentials() *pki.Credentials { return h.credentials }
+
 // GetCollector returns the metrics of the write and read paths.
 func (r *Replica) GetCollector() prometheus.Collector { return r.host.metrics }
 

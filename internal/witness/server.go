@@ -36,6 +36,10 @@ type Server struct {
 	// configuration is readable while an event waits for the disk.
 	configuration atomic.Pointer[topology.View]
 
+	// genesis is set once AcceptGenesis has accepted it with bootstrapTicket.
+	genesis         atomic.Pointer[topology.View]
+	bootstrapTicket string
+
 	// lifetime ends, with the cause, when the server must stop.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -47,7 +51,7 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{process: process, logger: logger, credentials: credentials}
+	s := &Server{process: process, logger: logger, credentials: credentials, bootstrapTicket: cryptorand.Text()}
 	s.dialer = &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy}
 	s.mesh = transport.NewMesh(s.dialer, transport.MeshHandlers{Receive: s.handleControl, Refused: s.handleRefused, Logger: logger})
 	var keySeed [ed25519.SeedSize]byte
@@ -104,7 +108,10 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	if err = context.Cause(s.lifetime); errors.Is(err, context.Canceled) {
 		err = nil
 	}
-	return errors.Join(err, queryCore(s, s.core.Close))
+	if err := errors.Join(err, queryCore(s, s.core.Close)); err != nil {
+		return err
+	}
+	return s.storeGenesis()
 }
 
 func (s *Server) runTicks() {

@@ -38,6 +38,7 @@ var routeRights = map[string]string{
 	"GET /primary": anyRight, "GET /standby": anyRight, "GET /readyz": anyRight,
 
 	"GET /v1/segments": adminRole, "GET /v1/archive/check": adminRole, "GET /v1/digests": adminRole, "POST /v1/trust-disks": adminRole,
+	"GET /v1/bootstrap": adminRole, "POST /v1/bootstrap": adminRole,
 	"POST /v1/changes": adminRole, "GET /v1/access": adminRole, "POST /v1/logs": adminRole, "DELETE /v1/logs/{log}": adminRole,
 
 	"GET /livez": noRight, "GET /metrics": noRight, "GET /openapi.yaml": noRight, "GET /v1/process/logs": noRight, "GET /v1/logs": noRight,

@@ -198,7 +198,7 @@ func (s *sender) checkControlReplies(t *testing.T, from string, current *topolog
 func (s *sender) checkRoutes(t *testing.T, to wire.Endpoint, isWitness bool) {
 	routes := []string{"GET /v1/process", "GET /v1/status", "POST /v1/changes", "POST /v1/trim"}
 	if isWitness {
-		routes = append(routes, "POST /v1/trust-disks")
+		routes = append(routes, "POST /v1/trust-disks", "GET /v1/bootstrap", "POST /v1/bootstrap")
 	} else {
 		routes = append(routes, "POST /v1/records", "POST /v1/producers", "GET /v1/records")
 	}

@@ -50,6 +50,8 @@ var routeAccess = map[string]access{
 	"GET /primary":             {node: clients},
 	"GET /standby":             {node: clients},
 	"POST /v1/trust-disks":     {witness: admins},
+	"GET /v1/bootstrap":        {witness: admins},
+	"POST /v1/bootstrap":       {witness: admins},
 	"POST /v1/changes":         {admins, admins},
 	"POST /v1/trim":            {writers, writers},
 	"GET /v1/history":          {clients, clients},

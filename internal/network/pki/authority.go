@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -61,6 +62,9 @@ type Request struct {
 	Supersedes time.Time
 	// Generation is that of the same revocation.
 	Generation uint64
+	// NextAuthority and IsTemporary are those of Identity.
+	NextAuthority string
+	IsTemporary   bool
 }
 
 // NewAuthority creates a self-signed authority for cluster.
@@ -95,6 +99,9 @@ func ParseAuthority(cluster ids.ClusterID, certificatePEM, keyPEM []byte) (*Auth
 	return &Authority{cluster: cluster, certificatePEM: certificatePEM, certificate: pair.Leaf, key: pair.PrivateKey}, nil
 }
 
+// GetID returns the Identity.Authority of its certificates.
+func (a *Authority) GetID() string { return hex.EncodeToString(a.certificate.SubjectKeyId) }
+
 // Encode returns the authority's certificate and private key.
 func (a *Authority) Encode() (certificatePEM, keyPEM []byte, err error) {
 	keyPEM, err = encodeKey(a.key)
@@ -112,6 +119,12 @@ func (a *Authority) Issue(request Request) (Bundle, error) {
 	query := request.buildQuery()
 	// Earlier releases compare only this parameter with a revocation.
 	query.Set(issuedParameter, strconv.FormatInt(max(cmp.Or(request.IssuedAt, now).UnixMicro(), request.encodeSupersedes()), 10))
+	if request.NextAuthority != "" {
+		query.Set(nextAuthorityParameter, request.NextAuthority)
+	}
+	if request.IsTemporary {
+		query.Set(temporaryParameter, "1")
+	}
 	template.URIs[0].RawQuery = query.Encode()
 	template.NotBefore = now.Add(-maxClockSkew)
 	template.NotAfter = now.Add(min(cmp.Or(request.Validity, DefaultValidity), a.certificate.NotAfter.Sub(now)))

@@ -32,6 +32,7 @@ type Credentials struct {
 	files       Files
 	current     atomic.Pointer[snapshot]
 	revocations revocationList
+	seen        SeenClients
 
 	reloadMutex sync.Mutex
 	lastReload  time.Time
@@ -43,6 +44,7 @@ type snapshot struct {
 	bundle      Bundle
 	identity    Identity
 	certificate tls.Certificate
+	roots       []*x509.Certificate
 	verifier    *verifier
 }
 
@@ -133,7 +135,7 @@ func parseBundle(bundle Bundle) (*snapshot, error) {
 		return nil, err
 	}
 	identity.NotAfter = FindExpiry(chain, roots)
-	parsed := &snapshot{bundle: bundle, identity: identity, verifier: newVerifier(roots)}
+	parsed := &snapshot{bundle: bundle, identity: identity, roots: roots, verifier: newVerifier(roots)}
 	if parsed.certificate, err = tls.X509KeyPair(trimByteOrderMark(bundle.Certificate), trimByteOrderMark(bundle.Key)); err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/url"
@@ -30,6 +31,9 @@ const (
 	supersedesParameter = "supersedes"
 	// generationParameter holds Identity.Generation, unless that is 0.
 	generationParameter = "generation"
+	// nextAuthorityParameter and temporaryParameter hold Identity.NextAuthority and IsTemporary, if those are set.
+	nextAuthorityParameter = "next_authority"
+	temporaryParameter     = "temporary"
 )
 
 // Role says what the holder of a certificate may do.
@@ -83,6 +87,11 @@ type Identity struct {
 	Supersedes time.Time `json:"-"`
 	// Generation is that of the same revocation, or 0. Unlike Supersedes, no release has derived it from a clock.
 	Generation uint64 `json:"-"`
+	// Authority is the key ID of its issuer, in hexadecimal. NextAuthority is that of a further root which its bundle trusts.
+	Authority     string `json:"authority,omitempty"`
+	NextAuthority string `json:"next_authority,omitempty"`
+	// IsTemporary marks a certificate that exists only in the memory of one command.
+	IsTemporary bool `json:"-"`
 }
 
 // IdentifyPeer returns the identity of the peer of a connection that used NewServerTLS or
@@ -113,14 +122,17 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	identity := Identity{
 		Cluster: ids.ClusterID(uri.Host), Role: role, Name: name, Serial: certificate.SerialNumber.Text(16),
 		NotBefore: certificate.NotBefore, NotAfter: certificate.NotAfter, IssuedAt: certificate.NotBefore,
+		Authority: hex.EncodeToString(certificate.AuthorityKeyId),
 	}
-	if microseconds, err := strconv.ParseInt(uri.Query().Get(issuedParameter), 10, 64); err == nil {
+	query := uri.Query()
+	identity.NextAuthority, identity.IsTemporary = query.Get(nextAuthorityParameter), query.Has(temporaryParameter)
+	if microseconds, err := strconv.ParseInt(query.Get(issuedParameter), 10, 64); err == nil {
 		identity.IssuedAt = time.UnixMicro(microseconds).UTC()
 	}
-	if microseconds, err := strconv.ParseInt(uri.Query().Get(supersedesParameter), 10, 64); err == nil {
+	if microseconds, err := strconv.ParseInt(query.Get(supersedesParameter), 10, 64); err == nil {
 		identity.Supersedes = time.UnixMicro(microseconds).UTC()
 	}
-	if generation, err := strconv.ParseUint(uri.Query().Get(generationParameter), 10, 64); err == nil {
+	if generation, err := strconv.ParseUint(query.Get(generationParameter), 10, 64); err == nil {
 		identity.Generation = generation
 	}
 	return identity, nil

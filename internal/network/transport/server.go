@@ -163,6 +163,7 @@ func (a *acceptor) establishConnection(ctx context.Context, accepted *socket) er
 	if err != nil {
 		return err
 	}
+	a.Credentials.RecordClient(peer, &state, accepted.RemoteAddr())
 	if state.NegotiatedProtocol == nativeProtocol {
 		return a.establishNative(ctx, accepted, &Conn{tlsConn: connection, Peer: peer, Frames: wire.NewReader(connection)})
 	}

@@ -82,11 +82,13 @@ func (a *clusterAPI) handleGetProcess(selector logSelector, writer http.Response
 	if err := a.refuseNonMember(getIdentity(request)); err != nil {
 		return err
 	}
-	query := newQuery(request, "known_epoch", "known_cluster_epoch", "linearizable", "find_serial")
+	query := newQuery(request, "known_epoch", "known_cluster_epoch", "linearizable", "find_serial", "clients")
 	knownEpoch, knownClusterEpoch := ids.Epoch(query.getUint("known_epoch")), ids.ClusterEpoch(query.getUint("known_cluster_epoch"))
-	isLinearizable := query.getBool("linearizable")
+	isLinearizable, hasClients := query.getBool("linearizable"), query.getBool("clients")
 	if query.err != nil {
 		return query.err
+	} else if hasClients && !getCaller(request).SeesAllLogs() {
+		return wire.NewError(wire.CodeForbidden, "parameter clients requires role admin, or role monitor without grants")
 	}
 	found, err := a.logs.findConfiguration(request.Context(), selector, isLinearizable)
 	if err != nil {
@@ -102,6 +104,9 @@ func (a *clusterAPI) handleGetProcess(selector logSelector, writer http.Response
 			return wire.NewError(wire.CodeForbidden, "parameter find_serial requires role %s", pki.RoleWitness)
 		}
 		status.Presenter = a.client.FindPresenter(request.Context(), configuration, query.getString("find_serial"))
+	}
+	if hasClients {
+		status.Clients = a.self.GetCredentials().GetSeenClients().List()
 	}
 	a.logs.describeSelf(request.Context(), selector, status)
 	if refusal := getCaller(request).Check(topology.DefaultLogName, access.AnyRight); selector.isDefault() && refusal != nil {
@@ -151,6 +156,9 @@ func (a *clusterAPI) handleCheck(selector logSelector, writer http.ResponseWrite
 	}
 	if query.err != nil {
 		return query.err
+	}
+	if getCaller(request).SeesAllLogs() {
+		options.ClientSerial = getIdentity(request).Serial
 	}
 	var report admin.CheckReport
 	var err error

@@ -313,6 +313,44 @@ paths:
           content: {application/json: {schema: {type: object, properties: {was_waiting: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/bootstrap:
+    get:
+      operationId: getBootstrapTicket
+      summary: Identify this witness process, if it has never had a configuration
+      description: Part of `epochlog bootstrap`.
+      tags: [administration]
+      x-role: admin
+      x-served-by: [witness]
+      responses:
+        "200":
+          description: The ticket, which is empty if the witness has a configuration.
+          content: {application/json: {schema: {type: object, properties: {ticket: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: bootstrapWitness
+      summary: Give this witness a new cluster's first configuration
+      description: Part of `epochlog bootstrap`, which alone makes sure that the cluster has never run.
+      tags: [administration]
+      x-role: admin
+      x-served-by: [witness]
+      parameters: [{$ref: "#/components/parameters/ContentDigest"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [ticket, configuration]
+              properties:
+                ticket: {type: string}
+                configuration: {$ref: "#/components/schemas/Configuration"}
+      responses:
+        "200":
+          description: The witness stores it next.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -423,6 +461,7 @@ paths:
         - {name: known_epoch, in: query, schema: {type: integer, format: int64}, description: Omit the configuration unless it is newer.}
         - {name: known_cluster_epoch, in: query, schema: {type: integer, format: int64}, description: Include it if its cluster_epoch is newer.}
         - {name: linearizable, in: query, schema: {type: boolean}, description: Only on a witness. Fail unless a majority confirms that the log exists.}
+        - {name: clients, in: query, schema: {type: boolean}, description: "Include the clients' certificates. Only for an admin, or a monitor without grants."}
         - {name: find_serial, in: query, schema: {type: string}, description: Only for witnesses. Find the process that presents this certificate.}
       responses:
         "200":
@@ -1009,6 +1048,7 @@ components:
         certificate_expiry: {type: string, format: date-time}
         protocol: {type: integer, description: The version of its protocol between nodes and witnesses. Absent up to version 5.}
         incompatible_peers: {type: object, additionalProperties: {type: integer}, description: The versions of the peers that it has refused for theirs.}
+        clients: {type: array, items: {type: object}, description: "The last certificate of each client's name on each host."}
         presenter: {type: string, description: "The result of find_serial, if there is one."}
         memory_backed: {type: boolean, description: The data directory is on a file system such as tmpfs.}
         configuration: {$ref: "#/components/schemas/Configuration"}

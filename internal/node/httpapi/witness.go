@@ -31,6 +31,8 @@ type Witness interface {
 	GetConfiguration() *topology.View
 	ReadLog(ctx context.Context, name string) (*topology.View, error)
 	GetCredentials() *pki.Credentials
+	GetBootstrapTicket() string
+	AcceptGenesis(ticket string, genesis *topology.View) (start func(), err error)
 }
 
 // NewWitnessHandler returns the handler of a witness's TLS port.
@@ -46,7 +48,11 @@ func listWitnessRoutes(server Witness, process *config.Process) []route {
 		cluster.listCommonRoutes(listWitnessProbes(server), metrics.NewWitnessRegistry(server)),
 		cluster.listRoutes(),
 		cluster.listWitnessOnlyRoutes(api),
-		[]route{{http.MethodPost, admin.PathTrustDisks, pki.RoleAdmin, api.handleTrustDisks}},
+		[]route{
+			{http.MethodPost, admin.PathTrustDisks, pki.RoleAdmin, api.handleTrustDisks},
+			{http.MethodGet, admin.PathBootstrap, pki.RoleAdmin, api.handleGetBootstrapTicket},
+			{http.MethodPost, admin.PathBootstrap, pki.RoleAdmin, api.handleBootstrap},
+		},
 	)
 }
 

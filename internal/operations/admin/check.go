@@ -32,6 +32,8 @@ type CheckOptions struct {
 	// Context and ClientCertificateExpiry, if set, are the caller's own.
 	Context                 *config.Context
 	ClientCertificateExpiry time.Time
+	// ClientSerial is that of the caller's certificate. Only if it is set does CheckLogs cover the other clients' certificates.
+	ClientSerial string
 	// CheckBackups, if set, returns the findings of a log that only the archive can give. It is called concurrently.
 	CheckBackups func(*topology.View) []Finding
 }

@@ -138,7 +138,7 @@ func (r *statusRound) finish(configuration *topology.View) (*Status, error) {
 	}
 	namesByProblem := map[string][]string{}
 	for endpoint, reply := range r.replies {
-		problem := "knows no configuration yet"
+		problem := noConfigurationProblem
 		if reply.err != nil {
 			problem = reply.err.Error()
 		}

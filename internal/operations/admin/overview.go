@@ -106,10 +106,17 @@ func (c *Client) CheckLogs(ctx context.Context, pattern string, options CheckOpt
 		return CheckReport{}, fmt.Errorf("no log that matches the pattern %q was found: %s", pattern, statuses.findings[0].Message)
 	case len(statuses.Logs) == 0:
 		return CheckReport{}, fmt.Errorf("no log matches the pattern %q", pattern)
-	case isOnlyDefault:
-		return CheckStatus(cluster, options), nil
 	}
-	return checkLogs(statuses, options), nil
+	var report CheckReport
+	if isOnlyDefault {
+		report = CheckStatus(cluster, options)
+	} else {
+		report = checkLogs(statuses, options)
+	}
+	if options.ClientSerial != "" && pattern == "*" {
+		report = c.addClientCertificates(ctx, report, cluster, options)
+	}
+	return report, nil
 }
 
 func (s *LogStatuses) hasOnlyDefault() bool {

@@ -3,6 +3,7 @@ package admin
 import (
 	"crypto/x509"
 	"errors"
+	"strings"
 
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -14,8 +15,15 @@ type NoStatusError struct {
 	replies  replySet
 }
 
+const noConfigurationProblem = "knows no configuration yet"
+
 func (e *NoStatusError) Error() string {
-	return "no process of the cluster reported its status (" + e.problems + ")"
+	message := "no process of the cluster reported its status (" + e.problems + ")"
+	if strings.Contains(e.problems, noConfigurationProblem) {
+		message += ". A new cluster needs `epochlog bootstrap` after `epochlog init --empty-volumes`, and otherwise the data directory " +
+			"of each witness's bundle. One that has lost every disk needs `epochlog init --from-archive`"
+	}
+	return message
 }
 
 // ListDistrustful takes the results of GetStatus, and returns the processes that have rejected the client's certificate in the

@@ -24,6 +24,8 @@ type ProcessStatus struct {
 	CertificateExpiry time.Time `json:"certificate_expiry"`
 	// Presenter is the reachable process that presents the certificate which the request's find_serial names.
 	Presenter string `json:"presenter,omitempty"`
+	// Clients has the certificates that the process has seen, if the request has clients=true.
+	Clients []pki.SeenCertificate `json:"clients,omitempty"`
 	// MemoryBacked is true if the data directory is on a file system such as tmpfs.
 	MemoryBacked bool `json:"memory_backed,omitempty"`
 	// Configuration is the newest one that the process knows. It is omitted if

@@ -4,6 +4,7 @@
 // copied to the host that uses it:
 //
 //	authority/            certificate.pem, and key.pem unless the authority is external
+//	authority/next/       the next authority, during a rotation
 //	context.toml          the first admin's context, whose certificate is in admin/tls
 //	NAME/tls/             authority.pem, certificate.pem and key.pem
 //	NAME/config.toml      for a node or witness, with NAME/data/
@@ -178,10 +179,8 @@ func writeCluster(description *config.Topology, cluster *Cluster, writeLogs logW
 	for _, first := range append([]*topology.View{genesis}, cluster.Logs...) {
 		first.InitializeEpochSkips(time.Now())
 	}
-	for _, node := range description.Witnesses {
-		if err := witness.Bootstrap(vfs.OS, dataDirectories[node.Name], genesis, node.Name, cluster.Logs...); err != nil {
-			return nil, err
-		}
+	if err := writeFirstConfiguration(description, cluster, context, dataDirectories); err != nil {
+		return nil, err
 	}
 	admin, err := issuer.writeCredentials(filepath.Join(directory, AdminName), pki.Request{Role: pki.RoleAdmin, Name: AdminName})
 	if err != nil {
@@ -189,6 +188,19 @@ func writeCluster(description *config.Topology, cluster *Cluster, writeLogs logW
 	}
 	admin.Path = filepath.Join(directory, ContextFileName)
 	return append(bundles, admin), WriteContext(admin.Path, context)
+}
+
+// writeFirstConfiguration writes it either for the witnesses or for UseGenesis, so that the latter never serves a cluster that has run.
+func writeFirstConfiguration(description *config.Topology, cluster *Cluster, context *config.Context, dataDirectories map[string]string) error {
+	if description.HasEmptyVolumes {
+		return writeGenesis(context, cluster.Genesis)
+	}
+	for _, node := range description.Witnesses {
+		if err := witness.Bootstrap(vfs.OS, dataDirectories[node.Name], cluster.Genesis, node.Name, cluster.Logs...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func writeAuthority(context *config.Context, rootsPEM []byte) error {
@@ -202,12 +214,15 @@ func writeAuthority(context *config.Context, rootsPEM []byte) error {
 	if err != nil {
 		return err
 	}
+	return writeAuthorityFiles(context.AuthorityDirectory, authority)
+}
+
+func writeAuthorityFiles(directory string, authority *pki.Authority) error {
 	certificatePEM, keyPEM, err := authority.Encode()
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeFile(filepath.Join(context.AuthorityDirectory, keyFileName), keyPEM),
-		writeFile(filepath.Join(context.AuthorityDirectory, certificateFileName), certificatePEM))
+	return errors.Join(writeFile(filepath.Join(directory, keyFileName), keyPEM), writeFile(filepath.Join(directory, certificateFileName), certificatePEM))
 }
 
 func listEndpoints(nodes []config.Node) []wire.Endpoint {

@@ -42,9 +42,10 @@ type Bundle struct {
 
 	isRevoked bool
 	issuedAt  time.Time
-	// supersedes and generation are those of pki.Identity.
+	// supersedes, generation and authority are those of pki.Identity.
 	supersedes time.Time
 	generation uint64
+	authority  string
 }
 
 // IsRevoked reports whether Issuer.Revocations covered the certificate when it was read.
@@ -61,12 +62,17 @@ type Issuer struct {
 	Revocations []topology.Revocation
 	// HasCurrentRevocations says that a witness majority reported Revocations.
 	HasCurrentRevocations bool
+	// Cluster, if it is known, is the record that has Revocations.
+	Cluster *topology.Cluster
 
 	context *config.Context
 	// rootsPEM holds the roots that a new bundle trusts.
 	rootsPEM []byte
 	// authority is nil if it is external.
 	authority *pki.Authority
+	// next is nil, and step is RotationNone, outside a rotation.
+	next *pki.Authority
+	step RotationStep
 }
 
 // OpenIssuer reads the authority that context names, or returns ErrNoAuthority.
@@ -83,6 +89,11 @@ func OpenIssuer(context *config.Context) (*Issuer, error) {
 	trustedPEM, _ := os.ReadFile(context.TLS.Authority)
 	if _, err := pki.ParseCertificates(trustedPEM); err == nil {
 		issuer.rootsPEM = trustedPEM
+	}
+	if err := issuer.loadNextAuthority(); err != nil {
+		return nil, fmt.Errorf("authority %s: %w", issuer.getNextPath(), err)
+	} else if issuer.step == RotationSign { // An interrupted RotationFinish may have replaced only one of the old files.
+		return issuer, nil
 	}
 	keyPEM, err := pki.ReadKeyFile(filepath.Join(context.AuthorityDirectory, keyFileName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -243,12 +254,16 @@ func (i *Issuer) AddClient(role pki.Role, name, directory string, hosts ...strin
 
 // IssueCredentials returns credentials that exist only in memory. It requires CanSign.
 func (i *Issuer) IssueCredentials(request pki.Request) (*pki.Credentials, error) {
+	request.IsTemporary = true
 	_, credentials, err := i.issueBundle(request)
 	return credentials, err
 }
 
 // issueBundle refuses to return a certificate that the context's own roots do not verify.
 func (i *Issuer) issueBundle(request pki.Request) (pki.Bundle, *pki.Credentials, error) {
+	if i.step == RotationTrust {
+		request.NextAuthority = i.next.GetID()
+	}
 	issued, err := i.authority.Issue(request)
 	if err != nil {
 		return pki.Bundle{}, nil, err
@@ -338,6 +353,7 @@ func (i *Issuer) readBundle(directory string) (bundle Bundle, hosts []string, er
 	return Bundle{
 		Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: pki.FindExpiry(chain, roots),
 		isRevoked: identity.IsRevoked(i.Revocations), issuedAt: identity.IssuedAt, supersedes: identity.Supersedes, generation: identity.Generation,
+		authority: identity.Authority,
 	}, hosts, nil
 }
 
@@ -355,7 +371,7 @@ func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle
 	}
 	_, identity, err := pki.ParseChain(issued.Certificate)
 	bundle.Serial, bundle.NotAfter, bundle.issuedAt = identity.Serial, identity.NotAfter, identity.IssuedAt
-	bundle.supersedes, bundle.generation = identity.Supersedes, identity.Generation
+	bundle.supersedes, bundle.generation, bundle.authority = identity.Supersedes, identity.Generation, identity.Authority
 	if err == nil {
 		err = i.recordExternalBundle(bundle, issued.Certificate)
 	}

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// PathBootstrap is the endpoint at which a witness with an empty disk takes a new cluster's first configuration.
+const PathBootstrap = "/v1/bootstrap"
+
+// BootstrapMessage is the response to a GET of PathBootstrap, and with Configuration the body of a POST.
+type BootstrapMessage struct {
+	// Ticket identifies a witness process that has never had a configuration. It is empty for any other.
+	Ticket        string         `json:"ticket"`
+	Configuration *topology.View `json:"configuration,omitempty"`
+}
+
+// CollectBootstrapTickets returns each witness's ticket, by name. It refuses unless every process of genesis answers, and has no configuration.
+func (c *Client) CollectBootstrapTickets(ctx context.Context, genesis *topology.View) (map[string]string, error) {
+	tickets, witnesses := map[string]string{}, ListWitnessEndpoints(genesis)
+	for _, endpoint := range listClusterEndpoints(genesis) {
+		var process ProcessStatus
+		err := c.callProcess(ctx, requestTimeout, endpoint, PathProcess, nil, &process)
+		isEmpty := process.Configuration == nil && (process.Node == nil || !process.Node.IsAbandoned)
+		if err == nil && slices.Contains(witnesses, endpoint) {
+			tickets[endpoint.Name], err = c.fetchBootstrapTicket(ctx, endpoint)
+			isEmpty = isEmpty && tickets[endpoint.Name] != ""
+		}
+		if err != nil {
+			return nil, topology.Refuse("%s does not answer (%v); every node and witness must run, since any might have data", endpoint.Name, err)
+		} else if !isEmpty {
+			return nil, topology.Refuse("%s has data of this cluster, so the cluster exists already; see `epochlog status`", endpoint.Name)
+		}
+	}
+	return tickets, nil
+}
+
+func (c *Client) fetchBootstrapTicket(ctx context.Context, witness wire.Endpoint) (string, error) {
+	var reply BootstrapMessage
+	err := c.callProcess(ctx, requestTimeout, witness, PathBootstrap, nil, &reply)
+	return reply.Ticket, err
+}
+
+// SendGenesis gives genesis to each witness process that has its ticket still. One that has restarted may have lost a disk since.
+func (c *Client) SendGenesis(ctx context.Context, genesis *topology.View, tickets map[string]string) (failures error) {
+	for _, witness := range ListWitnessEndpoints(genesis) {
+		ticket, err := c.fetchBootstrapTicket(ctx, witness)
+		switch {
+		case err != nil || ticket == "":
+		case ticket != tickets[witness.Name]:
+			err = topology.Refuse("it has restarted with an empty disk since the first attempt, and may have lost data. " +
+				"If another process has a configuration, follow `epochlog status`; if the cluster was never used, run `epochlog init` again")
+		default:
+			err = c.callProcess(ctx, requestTimeout, witness, PathBootstrap, BootstrapMessage{ticket, genesis}, &BootstrapMessage{})
+		}
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", witness.Name, err))
+		}
+	}
+	return failures
+}
