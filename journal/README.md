@@ -31,6 +31,7 @@ has the current figures.
 | [wan-compression](wan-compression.md) | Which codec, and how do senders share one compression? |
 | [peer-connections](peer-connections.md) | Why does each peer get one connection? |
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
+| [shared-journal](shared-journal.md) | How does one flush serve hundreds of active logs? |
 | [seeding](seeding.md) | What limits the copy of a log from a quiet primary? |
 | [backfill](backfill.md) | How does a member follow the log first, and copy its history later? |
 | [one-fetcher](one-fetcher.md) | How do repair, catch-up and history share one fetcher, and when is a gap skipped? |

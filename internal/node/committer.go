@@ -276,9 +276,10 @@ func (h *Host) acquireReplay(isUrgent bool) (release func()) {
 
 func (h *Host) startJournalWrite() {
 	write := h.journalRequests[0].Journal
-	for h.writingCount = 1; h.writingCount < len(h.journalRequests) && write.Join(h.journalRequests[h.writingCount].Journal); {
+	for h.writingCount = 1; h.writingCount < len(h.journalRequests) && write.Includes(h.journalRequests[h.writingCount].Journal); {
 		h.writingCount++
 	}
+	write.Seal()
 	descriptor, isUsable := vfs.GetDescriptor(write.File)
 	if !isUsable || h.writeQueue == nil {
 		h.writeJournalOnWorker(write)

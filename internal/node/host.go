@@ -202,9 +202,8 @@ func (h *Host) closeStorage() (err error) {
 	if h.writeQueue != nil {
 		err = h.writeQueue.Close()
 	}
-	for _, r := range h.ListReplicas() {
-		r.storeSavedPoint()
-	}
+	replicas := h.ListReplicas()
+	h.storage.Store.RunForEach(len(replicas), func(index int) { replicas[index].storeSavedPoint() })
 	return errors.Join(err, h.storage.Store.Close())
 }
 

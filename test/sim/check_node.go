@@ -219,6 +219,7 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")
 		_, isCutAtDamage := n.replica.destroyed.Union(n.replica.flippedSegments).Find(n.tip.End().Position)
+		isCutAtDamage = isCutAtDamage || n.replica.isCutAtFlippedEntry(previous, n.tip)
 		isDamaged := n.replica.hasUnrepairedFault() && (n.wasJoiningBeforeDiscard || isCutAtDamage) && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
 		if !isDamaged && !n.tip.hasPrefix(s.getNewestTimeline().findSavedPrefix(previous, n.termBeforeDiscard)) {
 			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())

@@ -91,10 +91,11 @@ func (p *hostShell) startJournalWrite() {
 	}
 	first := p.journalRequests[0]
 	write := first.Journal
-	for p.writingCount = 1; p.writingCount < len(p.journalRequests) && write.Join(p.journalRequests[p.writingCount].Journal); {
+	for p.writingCount = 1; p.writingCount < len(p.journalRequests) && write.Includes(p.journalRequests[p.writingCount].Journal); {
 		p.sim.count("two logs shared a journal write")
 		p.writingCount++
 	}
+	write.Seal()
 	p.scheduleSoon(func() {
 		first.source.awaitRequest(first.DiskRequest, func() {
 			_, err := write.File.WriteAt(write.Data, write.Offset)

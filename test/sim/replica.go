@@ -22,6 +22,8 @@ type replica struct {
 	destroyed ids.RangeSet
 	// flippedSegments is the part of destroyed that had a flipped bit. An override resets it only if no flip remains.
 	flippedSegments ids.RangeSet
+	// flippedEntries holds its log in the pages of the journal that had a flipped bit.
+	flippedEntries []journalEntry
 	// flippedSegmentLimit exceeds the start of each segment, saved or not, in which a bit has flipped.
 	flippedSegmentLimit ids.Position
 	// unreported is log of which the cluster knew nothing: the node brought it along when it was last admitted, or

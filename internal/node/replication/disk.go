@@ -34,7 +34,10 @@ type Log interface {
 	ExtendCache(byteCount int64)
 	Append(batches []byte) error
 	AppendSplit(head, tail []byte) error
+	GetLogCount() int
+	SetJournalSaved(saved ids.Point)
 	StartJournalWrite() *wal.JournalWrite
+	IsJournalSpaceNeeded() bool
 	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
 	FindLastDetached() (last ids.Range, lastTerm ids.Term, isFound bool)
 	CheckDetached(terms record.TermHistory, limit ids.Position) (hasDiverged, exceedsLimit bool)
@@ -164,6 +167,11 @@ type diskState struct {
 
 	isRecordingSaved bool
 	savedStorage     timer
+	// journaledSaved is the saved point in the last journal write, which started at journaledAt.
+	journaledSaved ids.Point
+	journaledAt    time.Time
+	// isMarkRequested is true while the saved point waits for a journal write.
+	isMarkRequested bool
 }
 
 // HasDiskRequests reports whether a request has not completed. A stopped node starts no other.
@@ -209,22 +217,4 @@ func (n *Node) getStoredEpoch() ids.Epoch {
 		return n.getEpoch()
 	}
 	return n.disk.storedIdentity.getEpoch()
-}
-
-// recordSavedPoint stores what lets recovery tell damage from a torn tail.
-func (n *Node) recordSavedPoint(now time.Time) {
-	d, saved := &n.disk, n.saved
-	if d.isRecordingSaved || len(d.queue) > 0 || n.follower.isDiscarding || saved == n.log.GetSaved() || !d.savedStorage.fire(now, n.savedPointInterval) {
-		return
-	}
-	d.isRecordingSaved = true
-	n.startDiskRequest(&DiskRequest{
-		Kind: DiskRecordSaved,
-		run:  func(disk *Disk) error { return disk.Log.RecordSaved(saved) },
-		complete: func(_ time.Time, err error) {
-			if d.isRecordingSaved = false; err != nil {
-				n.logger.Error("cannot store the saved offset", "offset", saved.Offset, "error", err)
-			}
-		},
-	})
 }

@@ -14,14 +14,19 @@ import (
 
 // Log that a commit waits for goes to the journal, one write at a time. Any that the journal refuses
 // is flushed to the segments at once. They get all other log behind its arrival.
+//
+// The more logs a host has, the less often each is stored in its segments, so that the journal is a quiet
+// log's only flush. See journal/shared-journal.md.
 const (
 	// That is written at each writeBehindBytes, and synced at each lazyFlushBytes or lazyFlushInterval.
 	writeBehindBytes  = 256 << 10
 	lazyFlushBytes    = 8 << 20
 	lazyFlushInterval = 200 * time.Millisecond
+	// maxStoreInterval bounds getStoreInterval, and so how long an idle log keeps its files and its cache.
+	maxStoreInterval = 10 * time.Second
 	// flushRetryDelay follows a flush that found the disk full.
 	flushRetryDelay = 100 * time.Millisecond
-	// maxStoreFlushes bounds, in flush times beyond lazyFlushInterval, how long the journal runs ahead of a DiskStore.
+	// maxStoreFlushes bounds, in flush times beyond getStoreInterval, how long the journal runs ahead of a DiskStore.
 	maxStoreFlushes = 4
 	// A flush is bulk if it has over bulkBytes that arrived at over bulkBytesPerSecond. Writing it twice would cost
 	// more than the journal saves. One that is large because the disk is slow needs the journal's single sync most.
@@ -33,6 +38,13 @@ func (n *Node) requestFlush() { n.disk.isFlushRequested = true }
 
 // IsAwaited reports whether commits wait for this node.
 func (n *Node) IsAwaited() bool { return n.primary != nil || n.follower.urgent }
+
+// getStoreInterval returns how long log may be in the journal alone.
+func (n *Node) getStoreInterval() time.Duration {
+	return min(lazyFlushInterval*time.Duration(n.log.GetLogCount()), maxStoreInterval)
+}
+
+func (n *Node) isJournalShared() bool { return n.log.GetLogCount() > 1 }
 
 // startDiskWork starts the next writes. A flush that had started before a new role may
 // still include later log, and safety does not depend on the order.
@@ -53,7 +65,7 @@ func (n *Node) startDiskWork(now time.Time) {
 			d.queue = d.queue[1:]
 		}
 	case !now.Before(d.flushRetryAt):
-		if d.isFlushRequested && isJournalIdle && !d.isFlushBlocked && (d.write == nil || d.write.Kind == DiskStore) {
+		if (d.isFlushRequested || d.isMarkRequested) && isJournalIdle && !d.isFlushBlocked && (d.write == nil || d.write.Kind == DiskStore) {
 			n.startFlush(now)
 		}
 		n.startStore(now)
@@ -100,18 +112,20 @@ func (n *Node) startFlush(now time.Time) {
 		n.primary.sealBatch(now)
 	}
 	unflushedBytes := n.getUnflushedBytes()
-	if d.isFlushRequested = false; unflushedBytes == 0 {
+	isMarkRequested := d.isMarkRequested
+	if d.isFlushRequested, d.isMarkRequested = false, false; unflushedBytes == 0 {
+		if isMarkRequested && !n.startJournalWrite(now, 0) {
+			d.storedAt = time.Time{} // The manifest can then take the saved point.
+		}
 		return
 	}
 	arrivalTime := now.Sub(d.flushStartedAt)
 	isBulk := float64(unflushedBytes) > max(bulkBytes, bulkBytesPerSecond*arrivalTime.Seconds())
+	isQuiet := n.isJournalShared() && unflushedBytes < writeBehindBytes
 	// A disk that cannot take every byte twice must not build up a backlog.
-	if n.IsAwaited() && !isBulk && (d.write == nil || now.Sub(d.writeStartedAt) < lazyFlushInterval+maxStoreFlushes*d.flushTimes[0]) {
-		if write := n.log.StartJournalWrite(); write != nil {
-			d.journal, d.flushStartedAt = DiskRequest{Kind: DiskJournal, IsUrgent: true, ByteCount: unflushedBytes, Journal: write}, now
-			n.startDiskRequest(&d.journal)
-			return
-		}
+	isBehind := d.write != nil && now.Sub(d.writeStartedAt) >= n.getStoreInterval()+maxStoreFlushes*d.flushTimes[0]
+	if (n.IsAwaited() || isQuiet) && !isBulk && !isBehind && n.startJournalWrite(now, unflushedBytes) {
+		return
 	}
 	if d.write != nil {
 		d.isFlushRequested, d.isFlushBlocked = true, true
@@ -122,6 +136,35 @@ func (n *Node) startFlush(now time.Time) {
 		Kind: DiskFlush, IsUrgent: n.IsAwaited(), ByteCount: unflushedBytes,
 		complete: func(now time.Time, err error) { n.finishFlush(now, now.Sub(d.writeStartedAt), err) },
 	}, (*wal.Log).FlushThrottled)
+}
+
+// startJournalWrite reports whether the journal takes the log.
+func (n *Node) startJournalWrite(now time.Time, byteCount int64) (isStarted bool) {
+	d := &n.disk
+	var saved ids.Point
+	if !n.follower.isDiscarding {
+		saved = n.saved
+	}
+	n.log.SetJournalSaved(saved)
+	write := n.log.StartJournalWrite()
+	if write == nil {
+		return false
+	}
+	if durable := n.log.GetState().Durable; saved.Position > durable.Position {
+		saved = durable
+	}
+	d.journal = DiskRequest{Kind: DiskJournal, IsUrgent: n.IsAwaited(), ByteCount: byteCount, Journal: write}
+	d.flushStartedAt, d.journaledAt, d.journaledSaved = now, now, saved
+	n.startDiskRequest(&d.journal)
+	return true
+}
+
+// isStoreDue is for a log of which the segments lack journaledBytes.
+func (n *Node) isStoreDue(now time.Time, state *wal.State, journaledBytes int64) bool {
+	age := now.Sub(n.disk.storedAt)
+	// Short segments of a busy log are stored together. Each then takes two syncs instead of four.
+	hasFinishedSegment := state.Stored.Position <= state.LastCheckpoint.Position && (age >= lazyFlushInterval || !n.isJournalShared())
+	return journaledBytes >= lazyFlushBytes || age >= n.getStoreInterval() || hasFinishedSegment || n.log.IsJournalSpaceNeeded()
 }
 
 // startStore does the writes of the segments that nothing has requested.
@@ -137,7 +180,7 @@ func (n *Node) startStore(now time.Time) {
 	}
 	d.writtenEnd = min(max(d.writtenEnd, state.Stored.Position), state.End.Position) // The log may have been replaced.
 	switch unwrittenBytes := measureDistance(d.writtenEnd, state.End.Position); {
-	case journaledBytes > 0 && (journaledBytes >= lazyFlushBytes || now.Sub(d.storedAt) >= lazyFlushInterval || state.Stored.Position <= state.LastCheckpoint.Position):
+	case journaledBytes > 0 && n.isStoreDue(now, &state, journaledBytes):
 		d.storedAt = now
 		n.startSegmentWrite(now, &DiskRequest{Kind: DiskStore, ByteCount: unwrittenBytes, complete: n.finishWrite}, (*wal.Log).FlushThrottled)
 	case n.isWriteBehindDue(state.End.Position):
@@ -153,6 +196,9 @@ func (n *Node) startStore(now time.Time) {
 // isWriteBehindDue staggers the members, which all get the same log at the same time. On a
 // shared disk their writes would otherwise queue together before a commit's.
 func (n *Node) isWriteBehindDue(end ids.Position) bool {
+	if n.isJournalShared() && n.identity.Configuration != nil && n.getPolicy().SegmentBytes <= lazyFlushBytes {
+		return false // It would sync at the end of each segment.
+	}
 	interval := ids.Position(min(writeBehindBytes, n.creditBytes/8))
 	phase := interval * ids.Position(bits.Reverse8(uint8(n.identity.Member))) >> 8 // Consecutive IDs end up far apart.
 	return (n.disk.writtenEnd+phase)/interval < (end+phase)/interval
@@ -168,7 +214,7 @@ func (n *Node) finishWrite(now time.Time, err error) {
 		if now.Sub(n.disk.flushRetryAt) > time.Second {
 			n.logger.Error("cannot flush the log until there is space", "error", err)
 		}
-		n.disk.isFlushRequested, n.disk.flushRetryAt = true, now.Add(flushRetryDelay)
+		n.disk.isFlushRequested, n.disk.flushRetryAt, n.disk.storedAt = true, now.Add(flushRetryDelay), time.Time{}
 	} else if err != nil {
 		// The kernel may have dropped the dirty pages, so a retry could succeed without them.
 		n.halt(now, fmt.Errorf("flush the log: %w", err))
@@ -224,5 +270,5 @@ func (n *Node) getOldestWriteDuration(now time.Time) (duration time.Duration) {
 // stop yielding to other users of the disk.
 func (n *Node) IsFlushAwaited() bool {
 	d := &n.disk
-	return d.write != nil && d.write.MayYield && (len(d.queue) > 0 || n.IsAwaited())
+	return d.write != nil && d.write.MayYield && (len(d.queue) > 0 || n.IsAwaited() || n.log.IsJournalSpaceNeeded())
 }

@@ -19,6 +19,8 @@ const walRecord = "PGWL\x01 and the rest of a header"
 
 // kindFixture is a cluster of one node, whose witness commits only when told to.
 type kindFixture struct {
+	store         *wal.Store
+	memory        *vfs.Memory
 	t             *testing.T
 	now           time.Time
 	log           *wal.Log
@@ -43,6 +45,7 @@ func newKindFixture(t *testing.T) *kindFixture {
 	identities, err := LoadIdentity(store, "cluster", "node", "new")
 	require.NoError(t, err)
 	f := &kindFixture{t: t, now: time.Unix(1, 0), log: log, disk: Disk{Log: log, Identities: identities}, configuration: *genesis}
+	f.store, f.memory = store, memory
 	f.startTerm()
 	return f
 }

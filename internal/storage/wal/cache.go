@@ -87,12 +87,16 @@ type cache struct {
 	published atomic.Pointer[cacheView]
 	// extraBytes is set by ExtendCache, without the mutex.
 	extraBytes atomic.Int64
+	// appendRate is a moving average of appendedBytes, which counts from one divideCache to the next.
+	appendedBytes int
+	appendRate    float64
 }
 
 func (c *cache) publish() { c.published.Store(new(c.cacheView)) }
 
 func (c *cache) append(parts ...[]byte) {
 	for _, data := range parts {
+		c.appendedBytes += len(data)
 		for len(data) > 0 {
 			index := c.getChunkIndex(c.end)
 			if index == len(c.chunks) {
@@ -147,7 +151,8 @@ func (c *cache) replace(next cacheView, dropped []*chunk) {
 }
 
 // divideCache gives the logs that are not suspended equal capacities. The others keep what those
-// leave unused, unless they are many: each would keep a whole chunk. It requires the store's mutex.
+// leave unused, unless they are many: each would keep a whole chunk. Many logs divide half of the cache
+// by their rates, or the busiest would not keep what its standbys are about to read. It requires the store's mutex.
 func (s *Store) divideCache() {
 	var active, suspended []*Log
 	for _, l := range s.logs {
@@ -157,9 +162,16 @@ func (s *Store) divideCache() {
 			active = append(active, l)
 		}
 	}
-	unusedBytes := s.cacheBytes
+	unusedBytes, equalBytes, totalRate := s.cacheBytes, s.cacheBytes, 1.0
+	if len(s.logs) > maxSmallStoreLogs {
+		equalBytes /= 2
+	}
 	for _, l := range active {
-		unusedBytes -= l.resizeCache(s.cacheBytes / ids.Position(len(active)))
+		totalRate += l.updateAppendRate()
+	}
+	for _, l := range active {
+		weightedBytes := ids.Position(float64(s.cacheBytes-equalBytes) * l.cache.appendRate / totalRate)
+		unusedBytes -= l.resizeCache(equalBytes/ids.Position(len(active)) + weightedBytes)
 	}
 	for _, l := range suspended {
 		if len(s.logs) > maxSpareOwnerCount {
@@ -167,6 +179,15 @@ func (s *Store) divideCache() {
 		}
 		unusedBytes -= l.resizeCache(unusedBytes)
 	}
+}
+
+// updateAppendRate returns appendRate.
+func (l *Log) updateAppendRate() float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	c := &l.cache
+	c.appendRate, c.appendedBytes = c.appendRate+(float64(c.appendedBytes)-c.appendRate)/16, 0
+	return c.appendRate
 }
 
 // clearCache does nothing while the segments lack any log.

@@ -35,41 +35,45 @@ func (s *Store) CloseLogs(logIDs []ids.LogID) {
 func (s *Store) closeLogs(logIDs []ids.LogID) {
 	for _, id := range logIDs {
 		if l := s.logsByID[id]; l != nil && id != ids.DefaultLog {
-			s.journal.recovered.pages[id], s.journal.lastGenerations[id] = l.takeUnstoredPages()
+			s.journal.recovered.entries[id], s.journal.lastGenerations[id] = l.takeUnstoredEntries()
 			_ = l.closeFiles() // The next opening recovers them.
 			s.closedLogs[id] = &closedLog{pin: l}
 			delete(s.logsByID, id)
 		}
 	}
 	s.logs = slices.DeleteFunc(s.logs, func(l *Log) bool { return s.logsByID[l.id] == nil })
+	s.logCount.Store(int64(len(s.logs)))
 	s.divideCache()
 }
 
-// takeUnstoredPages ends the writes, and returns the durable log that the segments lack. The cache has all
+// takeUnstoredEntries ends the writes, and returns the durable log that the segments lack. The cache has all
 // of that, unless the log has failed while it was discarding it.
-func (l *Log) takeUnstoredPages() (pages []journalPage, generation journalGeneration) {
+func (l *Log) takeUnstoredEntries() (entries []journalEntry, generation journalGeneration) {
 	_ = l.recordFailure(ErrClosed)
 	defer l.excludeWriters()()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	end := min(l.state.Durable.Position, l.journal.end)
-	for position := l.state.Stored.Position; position < end; position = pages[len(pages)-1].getEnd() {
-		data := make([]byte, min(end-position, pageBytes-pageHeaderBytes))
-		if l.copyFromCache(data, position) != nil {
+	view, end := l.getSnapshotLocked(), min(l.state.Durable.Position, l.journal.end)
+	entry := journalEntry{generation: l.journal.generation, position: view.Stored.Position, mark: l.durableMark, offset: outsideRingOffset}
+	for entry.saved = l.getJournalSavedLocked(); entry.position < end; entry.position = entry.getEnd() {
+		owner := view.findExtent(entry.position)
+		entry.lastSegment = owner.segment
+		entry.data = make([]byte, min(min(end, owner.end.Position)-entry.position, pageBytes-pageHeaderBytes))
+		if l.copyFromCache(entry.data, entry.position) != nil {
 			break
 		}
-		pages = append(pages, journalPage{l.journal.generation, position, l.durableMark, data, outsideRingOffset})
+		entries = append(entries, entry)
 	}
-	return pages, l.journal.generation
+	return entries, l.journal.generation
 }
 
-// outsideRingOffset is the journalPage.offset that no page of the ring follows.
+// outsideRingOffset is the journalEntry.offset that no page of the ring follows.
 const outsideRingOffset = -pageBytes
 
 // addUnrecoveredLog runs before the first journal write. The log's fence may be unreadable, so all its pages are kept.
 func (s *Store) addUnrecoveredLog(l *Log) {
 	pin := s.newLog(l.id)
-	if len(s.journal.recovered.pages[l.id]) > 0 {
+	if len(s.journal.recovered.entries[l.id]) > 0 {
 		pin.journal.end = noLimit
 		s.journal.pinRing(pin, noLimit)
 	}
@@ -87,16 +91,17 @@ func (s *Store) copyPinnedPages() {
 }
 
 func (s *Store) copyPages(id ids.LogID) error {
-	pages := s.journal.recovered.pages[id]
-	if len(pages) == 0 {
+	var pages pageBuffer
+	for _, entry := range s.journal.recovered.entries[id] {
+		pages.addEntry(id, &entry, len(entry.data), func(destination []byte, position ids.Position) bool {
+			copy(destination, entry.data[position-entry.position:])
+			return true
+		})
+	}
+	if pages.length == 0 {
 		return nil
 	}
-	data := make([]byte, len(pages)*pageBytes)
-	for index, page := range pages {
-		encoded := data[index*pageBytes:][:pageBytes]
-		sealPage(encoded, pageHeaderBytes+copy(encoded[pageHeaderBytes:], page.data), id, page.generation, page.position, page.mark)
-	}
-	return vfs.WriteFileAtomic(s.fs, s.getCopiedPagesPath(id), data)
+	return vfs.WriteFileAtomic(s.fs, s.getCopiedPagesPath(id), pages.seal(pageBytes))
 }
 
 func (s *Store) getCopiedPagesPath(id ids.LogID) string {
@@ -126,9 +131,9 @@ func (image *journalImage) addCopiedPages(fileSystem vfs.FS, directory string) e
 		if err != nil {
 			return err
 		}
-		for _, page := range copied.pages[id] {
-			page.offset = outsideRingOffset
-			image.pages[id] = append(image.pages[id], page)
+		for _, entry := range copied.entries[id] {
+			entry.offset = outsideRingOffset
+			image.entries[id] = append(image.entries[id], entry)
 		}
 	}
 	return nil

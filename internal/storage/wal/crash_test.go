@@ -98,7 +98,7 @@ func (w *workload) reseed() error {
 // scripts are the sequences of steps that every crash test runs.
 var scripts = map[string]func(*workload) []func() error{
 	"flushes": (*workload).listFlushSteps, "journal": (*workload).listJournalSteps, "write-behind": (*workload).listWriteBehindSteps,
-	"two logs": (*workload).listTwoLogSteps,
+	"two logs": (*workload).listTwoLogSteps, "shared pages": (*workload).listSharedPageSteps,
 }
 
 func (w *workload) listFlushSteps() []func() error {

@@ -30,6 +30,8 @@ const (
 	doublewriteName = "doublewrite"
 	// maxPatchBytes is where writing the bytes twice costs more than a second sync.
 	maxPatchBytes = 512 << 10
+	// maxIdleDoublewriteBytes is what a suspended log among many may keep of the file.
+	maxIdleDoublewriteBytes = 32 << 10
 	// patchHeaderSize covers the envelope, the flush mark, the segment and the file offset.
 	patchHeaderSize = envelope.HeaderSize + sealedMarkBytes + 5*8
 	// The flush mark has an envelope of its own, so that it outlasts damage to the patch.
@@ -95,6 +97,8 @@ type doublewrite struct {
 	buffer []byte
 	// fileBytes is an upper bound on the size of the file.
 	fileBytes int64
+	// needsSync is true after an openDoublewrite that has failed to create the file durably.
+	needsSync bool
 	// stored and mark are what the file may hold.
 	stored patch
 	mark   flushMark
@@ -105,7 +109,7 @@ type doublewrite struct {
 // recoverDoublewrite makes the stored patch pending if its segment differs from it, or ends before it.
 func (l *Log) recoverDoublewrite() (err error) {
 	l.doublewrite.path = filepath.Join(l.directory, doublewriteName)
-	if err := l.syncAndDropCache(l.doublewrite.path); err != nil {
+	if err := l.syncRecoveredFile(l.doublewrite.path); err != nil {
 		return err
 	}
 	stored, mark, invalidBytes, err := readPatch(l.fs, l.directory)
@@ -139,20 +143,23 @@ func (l *Log) openDoublewrite() error {
 		return markNoSpace(err)
 	}
 	size, err := file.GetSize()
-	if err == nil && size < 2*l.blockSize {
-		if err = writeZeros(file, roundUp(size, l.blockSize), 2*l.blockSize); err == nil {
+	// Recovery has synced the name of a file that it found.
+	if d := &l.doublewrite; err == nil && (size < l.getMinDoublewriteBytes() || d.needsSync) {
+		d.needsSync = true
+		if err = writeZeros(file, roundUp(size, l.blockSize), l.getMinDoublewriteBytes()); err == nil {
 			err = file.Sync() // A later crash could otherwise leave what looks like a torn patch.
 		}
-	}
-	if err == nil {
-		err = l.fs.SyncDirectory(l.directory)
+		if err == nil {
+			err = l.fs.SyncDirectory(l.directory)
+		}
+		d.needsSync = err != nil
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.doublewrite.file, l.doublewrite.fileBytes = file, max(size, 2*l.blockSize)
+	l.doublewrite.file, l.doublewrite.fileBytes = file, max(size, l.getMinDoublewriteBytes())
 	return nil
 }
 
@@ -162,17 +169,25 @@ func (l *Log) shrinkDoublewrite(*snapshot) (bool, error) {
 		return false, nil
 	}
 	defer l.flushMutex.Unlock()
-	if l.doublewrite.fileBytes <= 2*l.blockSize {
+	if l.doublewrite.fileBytes <= l.getMinDoublewriteBytes() {
 		return false, nil
 	}
+	err := l.resetDoublewrite()
+	return err == nil, err
+}
+
+func (l *Log) getMinDoublewriteBytes() int64 { return 2 * l.blockSize }
+
+// resetDoublewrite leaves the file with its flush mark, and its least size. The caller holds flushMutex.
+func (l *Log) resetDoublewrite() error {
 	if err := l.recordFailure(l.stageBytes(patch{})); err != nil {
-		return false, err
+		return err
 	}
-	if err := l.doublewrite.file.Truncate(2 * l.blockSize); err != nil {
-		return false, markNoSpace(err)
+	if err := l.doublewrite.file.Truncate(l.getMinDoublewriteBytes()); err != nil {
+		return markNoSpace(err)
 	}
-	l.doublewrite.fileBytes = 2 * l.blockSize
-	return true, nil
+	l.doublewrite.fileBytes = l.getMinDoublewriteBytes()
+	return nil
 }
 
 // hasSpaceForPatch reports whether a patch with byteCount of new log leaves the reserve alone.
@@ -188,7 +203,11 @@ func (l *Log) stagePatch(target segment, offset int64, byteCount int, fill func(
 		return err
 	}
 	d, length := &l.doublewrite, patchHeaderSize+byteCount
-	encoded := resizeStaging(&d.buffer, roundUp(int64(length), l.blockSize))
+	size := roundUp(int64(length), l.blockSize)
+	if size > int64(len(d.buffer)) {
+		d.buffer = vfs.AllocateAligned(roundUp(size+size/4, l.blockSize))
+	}
+	encoded := d.buffer[:size]
 	staged := patch{target, offset, encoded[patchHeaderSize:length]}
 	if err := fill(staged.data); err != nil {
 		return err

@@ -57,7 +57,7 @@ func (l *Log) runWriter(throttle Throttle, write func() error) error {
 		return err
 	}
 	l.throttle = throttle
-	defer func() { l.throttle = nil }()
+	defer l.finishWriting()
 	err := write()
 	if state := l.GetState(); errors.Is(err, ErrNoSpace) && state.Terms.FindTermBefore(state.Durable.Position) != state.Terms.LastTerm() {
 		err = l.store.runWithBallast(write) // Reads wait for the start of a term.
@@ -68,6 +68,13 @@ func (l *Log) runWriter(throttle Throttle, write func() error) error {
 		l.space.isWriteRefused = l.state.Stored != l.state.End
 	}
 	return err
+}
+
+func (l *Log) finishWriting() {
+	l.throttle = nil
+	for index := range l.staging {
+		l.staging[index].release()
+	}
 }
 
 func (l *Log) writeBehindLocked() error {
@@ -91,6 +98,7 @@ func (l *Log) writeBehindLocked() error {
 }
 
 func (l *Log) flushLocked() error {
+	usedBytes := l.store.journal.usedBytes.Load()
 	view := l.getSnapshot()
 	if view.failure != nil {
 		return view.failure
@@ -117,6 +125,9 @@ func (l *Log) flushLocked() error {
 		}
 		durable = target.end
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.journal.unstoredSince = max(l.journal.unstoredSince, usedBytes)
 	return nil
 }
 

@@ -17,7 +17,7 @@ const (
 	maxRestoredBytes = 128 << 10
 )
 
-// flushMark describes the end of a completed flush. Each journal page and each patch has the mark of the
+// flushMark describes the end of a completed flush. Each journal entry and each patch has the mark of the
 // flush before it, which proves that invalid bytes before end are damage and no unfinished write.
 type flushMark struct {
 	end ids.Point
@@ -66,7 +66,7 @@ func (m *manifest) selectDurableMark(last segment, mark flushMark) flushMark {
 }
 
 // hasGap reports whether the journal proves that log was durable which it cannot replay onto state.
-// The pages may be those of a truncated log if the manifest, and so the fence, was lost.
+// The entries may be those of a truncated log if the manifest, and so the fence, was lost.
 func (c *journalContent) hasGap(state State, m *manifest) bool {
 	return m.hasFirst && !m.isTruncating && c.mark.end.Position > c.computeReplayedState(state).End.Position
 }
@@ -80,8 +80,8 @@ func (c *journalContent) computeReplayedState(state State) State {
 
 // restoreFromJournal runs after recoverTail. It copies the journal's bytes over damage after the saved point. If
 // the journal has a gap, it also copies the bytes around that, so the gap becomes damage and the later log is kept.
-// unverified is a segment before the last in which that may have left damage.
-func (l *Log) restoreFromJournal(journaled *journalContent) (unverified *extent, err error) {
+// unverified holds the segments before the last, in which that may have left damage.
+func (l *Log) restoreFromJournal(journaled *journalContent) (unverified []extent, err error) {
 	if l.writer == nil {
 		return nil, nil
 	}
@@ -99,10 +99,13 @@ func (l *Log) restoreFromJournal(journaled *journalContent) (unverified *extent,
 		return nil, errReadAgain
 	}
 	targets := []extent{{l.writer.segment, ids.UnboundedPoint}}
-	if next := l.storedMark.segment; next.start.Position > l.writer.start.Position {
-		unverified = &extent{l.writer.segment, next.start}
-		targets, l.segments = []extent{*unverified, {next, ids.UnboundedPoint}}, insertSegment(l.segments, next)
+	for _, next := range journaled.listSegments() {
+		if last := &targets[len(targets)-1]; last.start.Position < next.start.Position && next.start.Position < l.storedMark.end.Position {
+			last.end = next.start
+			targets, l.segments = append(targets, extent{next, ids.UnboundedPoint}), insertSegment(l.segments, next)
+		}
 	}
+	unverified = targets[:len(targets)-1]
 	if err := l.replaceWriter(nil); err != nil {
 		return nil, err
 	}
@@ -156,8 +159,11 @@ func (l *Log) copyFromJournal(journaled *journalContent, target extent, spans []
 	}
 	for _, span := range spans {
 		from, to := max(span.From, target.start.Position), min(span.To, target.end.Position)
-		for _, page := range journaled.pages {
-			if from = max(from, page.position); from >= min(to, page.getEnd()) {
+		for _, entry := range journaled.entries {
+			if len(entry.data) == 0 {
+				continue
+			}
+			if from = max(from, entry.position); from >= min(to, entry.getEnd()) {
 				continue
 			}
 			data := journaled.readContiguous(from)

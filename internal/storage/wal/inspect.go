@@ -254,7 +254,7 @@ func (i *inspector) inspectRun(segments []segment, end ids.Position) error {
 // inspectJournal reports the log that the next start would add to the segments.
 func (i *inspector) inspectJournal() error {
 	image, err := i.readJournal()
-	content := selectContent(image.pages[i.id], i.manifest.fence)
+	content := selectContent(image.entries[i.id], i.manifest.fence)
 	for batch := range record.CheckedBatches(content.selectBatches(i.state)) {
 		i.state.replay(batch)
 		i.report.JournalBytes += int64(batch.Length)

@@ -14,7 +14,6 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
-	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -266,6 +265,7 @@ func TestPageThatAKilledProcessDidNotSyncIsSyncedAtTheStart(t *testing.T) {
 	log := newJournaledLog(t, 0)
 	require.NoError(t, log.Append(log.addRecords(20_000)))
 	write := log.StartJournalWrite()
+	write.Seal()
 	_, err := write.File.WriteAt(write.Data, write.Offset)
 	require.NoError(t, err)
 	log.memory.SetCapacity(0)
@@ -293,7 +293,11 @@ func TestJournalThatDoesNotContinueTheSegmentsIsNotReplayed(t *testing.T) {
 }
 
 func encodePage(log ids.LogID, generation journalGeneration, position ids.Position, data []byte) []byte {
-	return envelope.Append(nil, FormatVersion, append(appendFlushMark(appendFields(nil, uint64(log), uint64(generation), uint64(position)), flushMark{}), data...))
+	var pages pageBuffer
+	pages.addEntry(log, &journalEntry{generation: generation, position: position}, len(data), func(destination []byte, _ ids.Position) bool {
+		return copy(destination, data) == len(data)
+	})
+	return pages.seal(1)
 }
 
 func TestIntactPageWithWrongContentIsNotReplayed(t *testing.T) {
@@ -495,13 +499,17 @@ func TestSegmentWhoseEndIsOnlyInTheJournalIsNotOffered(t *testing.T) {
 	require.Equal(t, "whether a segment is exported", isFound, false)
 }
 
-// A Flush that had to create many files would take as long as one on a hung disk.
-func TestJournalRunsAtMostOneSegmentAhead(t *testing.T) {
+func TestJournalBoundsTheSegmentsThatAFlushMustCreate(t *testing.T) {
 	t.Parallel()
-	log := newJournaledLog(t, 0)
-	appendAndJournal(t, log.Log, log.addSegments(1, 1, 100))
-	require.NoError(t, log.Append(log.addSegments(1, 1, 100)))
-	require.Equal(t, "whether the journal takes a second new segment", log.StartJournalWrite() != nil, false)
+	log := newTestLog(t, 1, 1, 100)
+	log.store.journal.size = 2 * maxJournaledSegments * pageBytes
+	createJournal(t, log.Log)
+	for range maxJournaledSegments - 1 {
+		appendAndJournal(t, log.Log, log.addSegments(1, 1, 100))
+	}
+	require.ErrorIs(t, journalBatches(log.Log, log.addSegments(1, 1, 100)), errNotJournaled)
+	require.NoError(t, log.Flush())
+	require.ErrorIs(t, journalBatches(log.Log, log.addSegments(2, 1, 100)), errNotJournaled) // Its entries could name only one.
 }
 
 func TestJournalMovesToAVolumeWithAnotherBlockSize(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -31,14 +32,16 @@ const deletedGenerationKey = "deleted-generation"
 // maxConcurrentLogs is how many logs are opened or deleted at once. The file system shares their syncs.
 const maxConcurrentLogs = 32
 
-// runForEach calls run with each index below count.
-func (s *Store) runForEach(count int, run func(index int)) {
-	tasks := make([]func(), count)
-	for index := range tasks {
-		tasks[index] = func() { run(index) }
+// RunForEach calls run with each index below count, for work on that many logs, whose syncs may then overlap.
+func (s *Store) RunForEach(count int, run func(index int)) {
+	var takenCount atomic.Int64
+	runRemaining := func() {
+		for index := int(takenCount.Add(1) - 1); index < count; index = int(takenCount.Add(1) - 1) {
+			run(index)
+		}
 	}
-	for chunk := range slices.Chunk(tasks, maxConcurrentLogs) {
-		s.runTasks(chunk)
+	if count > 0 {
+		s.runTasks(slices.Repeat([]func(){runRemaining}, min(count, maxConcurrentLogs)))
 	}
 }
 
@@ -80,7 +83,7 @@ func (s *Store) OpenLogs(logIDs []ids.LogID) (logs []*Log, logErrors []error) {
 	if s.lock != nil {
 		storeError = s.raiseFormatVersion()
 	}
-	s.runForEach(len(logIDs), func(index int) {
+	s.RunForEach(len(logIDs), func(index int) {
 		id, err := logIDs[index], storeError
 		if l := s.logsByID[id]; l != nil {
 			logs[index], logErrors[index] = l, l.getSnapshot().failure
@@ -114,7 +117,7 @@ func (s *Store) openLog(id ids.LogID) (*Log, error) {
 		return nil, err
 	}
 	if l.isNew {
-		if err := l.createManifest(); err != nil {
+		if err := l.createFiles(); err != nil {
 			return nil, err
 		}
 	}
@@ -146,9 +149,14 @@ func (l *Log) recoverSuspended() error {
 	return nil
 }
 
-func (l *Log) createManifest() error {
+// createFiles makes both names durable with one sync of the directory.
+func (l *Log) createFiles() error {
 	s := l.store
 	if err := l.fs.MkdirAll(l.directory); err != nil {
+		return err
+	}
+	allocate := func(file vfs.File) error { return writeZeros(file, 0, l.getMinDoublewriteBytes()) }
+	if err := updateFile(l.fs, filepath.Join(l.directory, doublewriteName), allocate); err != nil {
 		return err
 	}
 	first := manifest{fence: journalFence{generation: max(s.findLastGeneration(l.id), s.getDeletedGeneration())}}
@@ -183,13 +191,13 @@ func (s *Store) DeleteLogs(logIDs []ids.LogID) (logErrors []error) {
 	logErrors = make([]error, len(logIDs))
 	s.closeLogs(logIDs)
 	s.raiseDeletedGeneration(logIDs)
-	s.runForEach(len(logIDs), func(index int) { logErrors[index] = s.markDeleted(logIDs[index]) })
+	s.RunForEach(len(logIDs), func(index int) { logErrors[index] = s.markDeleted(logIDs[index]) })
 	for index, id := range logIDs {
 		if logErrors[index] == nil {
 			s.releaseDeletedPages(id)
 		}
 	}
-	s.runForEach(len(logIDs), func(index int) {
+	s.RunForEach(len(logIDs), func(index int) {
 		id, err := logIDs[index], logErrors[index]
 		if err == nil {
 			err = s.finishDeletion(id)
@@ -220,7 +228,7 @@ func (s *Store) raiseDeletedGeneration(logIDs []ids.LogID) {
 
 // findLastGeneration is for a log that is not open.
 func (s *Store) findLastGeneration(id ids.LogID) journalGeneration {
-	return selectContent(s.journal.recovered.pages[id], journalFence{generation: s.journal.lastGenerations[id]}).generation
+	return selectContent(s.journal.recovered.entries[id], journalFence{generation: s.journal.lastGenerations[id]}).generation
 }
 
 // markDeleted also marks a log that has lost its files, because only finishDeletion deletes its metadata.
@@ -251,7 +259,7 @@ func (s *Store) markDeleted(id ids.LogID) error {
 // releaseDeletedPages lets the ring overwrite the pages of a log that no start will recover.
 func (s *Store) releaseDeletedPages(id ids.LogID) {
 	j, last := &s.journal, s.findLastGeneration(id)
-	if delete(j.recovered.pages, id); last > 0 {
+	if delete(j.recovered.entries, id); last > 0 {
 		j.lastGenerations[id] = last
 	}
 	s.releaseClosedLog(id)
@@ -302,8 +310,10 @@ func (s *Store) removeLeftovers() {
 		}
 		directory := s.getLogDirectory(id)
 		err := s.finishDeletion(id)
-		if err == nil {
-			err = ignoreError(s.fs.Remove(filepath.Join(directory, manifestName+".tmp")), fs.ErrNotExist)
+		for _, name := range []string{manifestName + ".tmp", doublewriteName} {
+			if err == nil {
+				err = ignoreError(s.fs.Remove(filepath.Join(directory, name)), fs.ErrNotExist)
+			}
 		}
 		if err == nil {
 			err = ignoreError(ignoreError(s.fs.Remove(directory), fs.ErrNotExist), syscall.ENOTEMPTY)
@@ -328,7 +338,7 @@ func (s *Store) recoverOtherLogs() error {
 		}
 	}
 	isFound, logErrors := make([]bool, len(logs)), make([]error, len(logs))
-	s.runForEach(len(logs), func(index int) { isFound[index], logErrors[index] = logs[index].recoverSubdirectory(len(logs)) })
+	s.RunForEach(len(logs), func(index int) { isFound[index], logErrors[index] = logs[index].recoverSubdirectory(len(logs)) })
 	for index, l := range logs {
 		switch logError := logErrors[index]; {
 		case errors.Is(logError, errReadAgain) || vfs.IsNoSpace(logError) && s.ballast.getAllocatedBytes() > 0:
@@ -347,12 +357,12 @@ func (s *Store) recoverOtherLogs() error {
 	if err != nil {
 		return err
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.journal.recovered.pages)) {
+	for _, id := range slices.Sorted(maps.Keys(s.journal.recovered.entries)) {
 		if s.closedLogs[id] == nil {
 			s.releaseDeletedPages(id)
 		}
 	}
-	s.journal.recovered.invalidPages = nil // They say nothing about a later opening.
+	s.journal.recovered.invalidPages, s.journal.recovered.invalidEntries = nil, nil // They say nothing about a later opening.
 	if s.divideCache(); len(logs) == 0 {
 		return nil
 	}

@@ -94,7 +94,7 @@ type Log struct {
 
 	// flushMutex serializes the writers of log bytes.
 	flushMutex  sync.Mutex
-	staging     [maxConcurrentWrites][]byte
+	staging     [maxConcurrentWrites]stagingBuffer
 	doublewrite doublewrite
 	// storedMark goes into the next patch. It is not after State.Stored.
 	storedMark flushMark
@@ -117,15 +117,17 @@ type Log struct {
 	// scrubStateMutex serializes the writers of the scrub state.
 	scrubStateMutex sync.Mutex
 	storedScrub     scrubState
-	// isScrubStatePadded is set once this process has written the file.
+	// isScrubStatePadded is true if the file exists, and has space for a state with damage.
 	isScrubStatePadded bool
 
 	// mutex guards the remaining fields, and is never held during I/O.
 	mutex   sync.Mutex
 	state   State
-	saved   ids.Point
 	cache   cache
 	journal journalState
+	// saved and hasManifestFirst are copies of the manifest's fields.
+	saved            ids.Point
+	hasManifestFirst bool
 	// durableMark goes into the next journal pages. It is not after State.Durable.
 	durableMark flushMark
 	// unverifiedEnd is the end of the last batch from AppendSplit.
@@ -168,6 +170,9 @@ type Log struct {
 
 // GetID returns the log's ID in its store.
 func (l *Log) GetID() ids.LogID { return l.id }
+
+// GetLogCount returns, without I/O, the number of open logs in the store.
+func (l *Log) GetLogCount() int { return int(l.store.logCount.Load()) }
 
 // closeFiles writes nothing, and makes every later write fail.
 func (l *Log) closeFiles() error {

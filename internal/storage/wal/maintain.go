@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
@@ -12,8 +13,8 @@ const (
 	recentSegmentCount = 4
 	// maxSpareOwnerCount bounds the logs that have spares, which could otherwise fill the volume.
 	maxSpareOwnerCount = 16
-	// suspendedCheckCount is about how many suspended logs have their directories checked in one step.
-	suspendedCheckCount = 64
+	// directoryCheckCount is about how many logs have their directories checked in one step.
+	directoryCheckCount = 64
 )
 
 // ErrFailed marks an error of Maintain after which no write succeeds. The log should be closed:
@@ -44,9 +45,10 @@ func (s *Store) Maintain() (more bool, err error) {
 	for _, l := range s.logs {
 		s.spareOwnerCount += min(1, len(l.getSpace().spares))
 	}
+	s.storeManifests()
 	run(s.logs, (*Log).checkDirectoryIfDue, (*Log).reclaimFiles, (*Log).shrinkSegment)
 	refreshSpace := func(*Log, *snapshot) (bool, error) { return false, s.refreshSpace(s.logs) }
-	run(s.logs[:1], (*Log).checkJournal, refreshSpace, (*Log).prepareJournal, (*Log).resizeBallast)
+	run(s.logs[:1], (*Log).checkJournal, refreshSpace, (*Log).prepareJournal, (*Log).growJournal, (*Log).resizeBallast)
 	run(s.logs, (*Log).storeStartFence, (*Log).prepareSpare, (*Log).shrinkDoublewrite, (*Log).pruneTornTails, (*Log).refreshDiverged)
 	s.copyPinnedPages()
 	s.removeLeftovers()
@@ -59,6 +61,22 @@ func (s *Store) Maintain() (more bool, err error) {
 	return more, logErrors[0]
 }
 
+// storeManifests lets the logs that have a new first segment share their syncs. reclaimFiles finds any error again.
+func (s *Store) storeManifests() {
+	due := slices.DeleteFunc(slices.Clone(s.logs), func(l *Log) bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return l.failure != nil || l.state.Stored == l.state.First || l.hasManifestFirst && len(l.unstoredRelease) == 0
+	})
+	if len(due) > 1 {
+		s.RunForEach(len(due), func(index int) {
+			_, _ = due[index].runMaintenanceSteps([]maintenanceStep{
+				func(l *Log, view *snapshot) (bool, error) { return false, l.storeRetained(view) },
+			})
+		})
+	}
+}
+
 // GetMaintenanceError returns this log's error of the last Maintain, without I/O.
 func (l *Log) GetMaintenanceError() error {
 	if err := l.maintenanceError.Load(); err != nil {
@@ -67,10 +85,10 @@ func (l *Log) GetMaintenanceError() error {
 	return nil
 }
 
-// checkDirectoryIfDue spreads the checks of many suspended logs over the steps. Any write of such a log checks it too.
+// checkDirectoryIfDue spreads the checks of many logs over the steps. Any write of a log checks its files too.
 func (l *Log) checkDirectoryIfDue(*snapshot) (bool, error) {
-	period := ids.LogID(len(l.store.logs)/suspendedCheckCount + 1)
-	if l.isSuspended.Load() && l.id != ids.DefaultLog && l.id%period != ids.LogID(l.store.maintenanceCount)%period {
+	period := ids.LogID(len(l.store.logs)/directoryCheckCount + 1)
+	if l.id != ids.DefaultLog && l.id%period != ids.LogID(l.store.maintenanceCount)%period {
 		return false, nil
 	}
 	return false, l.checkDirectory()

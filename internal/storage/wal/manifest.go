@@ -160,7 +160,7 @@ func isManifestLost(err error) bool {
 // one the log is still valid, but damage in its last segment looks like a torn tail.
 func (l *Log) recoverManifest() error {
 	path := filepath.Join(l.directory, manifestName)
-	if err := l.syncAndDropCache(path); err != nil {
+	if err := l.syncRecoveredFile(path); err != nil {
 		return err
 	}
 	stored, data, err := readManifest(l.fs, l.directory)
@@ -175,7 +175,7 @@ func (l *Log) recoverManifest() error {
 			return err
 		}
 	}
-	l.manifest, l.saved = stored, stored.saved
+	l.manifest, l.saved, l.hasManifestFirst = stored, stored.saved, stored.hasFirst
 	l.manifestBytes = max(l.computeManifestBytes(len(stored.detached)), int64(len(data))/2/l.blockSize*l.blockSize)
 	expected := bytes.Repeat(stored.encode(l.manifestBytes), 2)
 	if len(data) != len(expected) {
@@ -239,7 +239,8 @@ func (l *Log) storeManifest(next manifest) error {
 	l.manifest = next
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.saved, l.unstoredRelease = next.saved, l.unstoredRelease.Intersect(ids.NewSuffix(ids.Point{Position: next.getRetainedStart()}))
+	l.saved, l.hasManifestFirst = next.saved, next.hasFirst
+	l.unstoredRelease = l.unstoredRelease.Intersect(ids.NewSuffix(ids.Point{Position: next.getRetainedStart()}))
 	return nil
 }
 

@@ -99,7 +99,7 @@ func (l *Log) writeConcurrently(write segmentWrite) (partialBlock []byte, err er
 }
 
 // writePiece returns the log that follows the piece's last whole block, in the memory of buffer.
-func (l *Log) writePiece(write *segmentWrite, piece Range, buffer *[]byte) (partialBlock []byte, err error) {
+func (l *Log) writePiece(write *segmentWrite, piece Range, buffer *stagingBuffer) (partialBlock []byte, err error) {
 	w := write.writer
 	var prefix, trailer []byte
 	if piece.From == write.start {
@@ -114,7 +114,7 @@ func (l *Log) writePiece(write *segmentWrite, piece Range, buffer *[]byte) (part
 		trailer = write.trailer
 	}
 	length := len(prefix) + int(piece.To-piece.From)
-	staging := resizeStaging(buffer, roundUp(int64(length+len(trailer)), l.blockSize))
+	staging := buffer.resize(roundUp(int64(length+len(trailer)), l.blockSize))
 	if err := l.copyFromCache(staging[copy(staging, prefix):length], piece.From); err != nil {
 		return nil, err
 	}

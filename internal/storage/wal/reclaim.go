@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -14,6 +15,10 @@ const (
 	// Maintain, and released files come in bursts too. They get maxFastSpareCount.
 	fastFlushBytes    = 2 << 20
 	maxFastSpareCount = 6
+	// Among many logs, one that fills a segment of at most maxShortSegmentBytes within maxShortSegmentTime recycles every
+	// released file, up to maxDeletedFiles. The bandwidth of the disk bounds the number of such logs.
+	maxShortSegmentBytes = 2 << 20
+	maxShortSegmentTime  = 2 * time.Second
 	// MaxDeletedBytes and maxDeletedFiles end the deletions of one step of Maintain.
 	// Freeing blocks stalls the flushes of every file on the volume.
 	MaxDeletedBytes = 2 << 20
@@ -41,7 +46,7 @@ func (l *Log) reclaimFiles(view *snapshot) (found bool, failure error) {
 		if file.isReleased() {
 			path = l.getPath(file.segment)
 		}
-		if file.isRecyclable && max(len(space.spares), recycledCount) < space.getMaxSpareCount() && l.mayAddSpare() &&
+		if file.isRecyclable && max(len(space.spares), recycledCount) < l.getMaxSpareCount(view) &&
 			space.volumeFreeBytes >= l.reserveBytes && file.size <= 2*max(view.predictFileBytes(), l.blockSize) {
 			recycledCount++
 			err = l.recycleFile(path)
@@ -90,11 +95,24 @@ func (l *Log) findDeletionError() error {
 	return nil
 }
 
-func (s *space) getMaxSpareCount() int {
-	if s.meanFlushBytes >= fastFlushBytes {
+func (l *Log) getMaxSpareCount(view *snapshot) int {
+	switch {
+	case len(l.store.logs) > maxSmallStoreLogs && view.hasShortSegments():
+		return maxDeletedFiles
+	case !l.mayAddSpare():
+		return 0
+	case l.getSpace().meanFlushBytes >= fastFlushBytes:
 		return maxFastSpareCount
+	default:
+		return maxSpareCount
 	}
-	return maxSpareCount
+}
+
+// hasShortSegments judges the last finished segment, by the times of its batches.
+func (s *snapshot) hasShortSegments() bool {
+	count := len(s.segments)
+	return count >= 2 && s.predictFileBytes() <= maxShortSegmentBytes &&
+		time.Duration(s.segments[count-1].previousUnixNano-s.segments[count-2].previousUnixNano).Abs() <= maxShortSegmentTime
 }
 
 // selectDeletable moves a file that recovery will not look for to the front of

@@ -20,14 +20,19 @@ func (l *Log) recoverLog() (err error) {
 		return err
 	}
 	// A process that was killed may have left a rename visible but not durable.
-	if err := l.fs.SyncDirectory(l.directory); err != nil {
-		return err
+	if !l.isNew {
+		if err := l.fs.SyncDirectory(l.directory); err != nil {
+			return err
+		}
 	}
 	if err := l.recoverManifest(); err != nil {
 		return err
 	}
-	journaled := selectContent(l.store.journal.recovered.pages[l.id], l.manifest.fence)
+	journaled := selectContent(l.store.journal.recovered.entries[l.id], l.manifest.fence)
 	l.journal.generation, l.journal.end = journaled.generation, journaled.end // Before anything can store a fence.
+	if !l.manifest.hasFirst || l.manifest.isTruncating {                      // As in hasGap.
+		journaled.saved = ids.Point{}
+	}
 	if err := l.recoverTornTails(); err != nil {
 		return err
 	}
@@ -65,8 +70,8 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.selectTermDamage(); err != nil {
 		return err
 	}
-	if unverified != nil {
-		if _, err := l.checkSegment(new(l.getSnapshot()), *unverified); err != nil {
+	for _, restored := range unverified {
+		if _, err := l.checkSegment(new(l.getSnapshot()), restored); err != nil {
 			return err
 		}
 	}
@@ -76,14 +81,22 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.store.refreshSpace([]*Log{l}); err != nil {
 		return err
 	}
-	if err := l.replayJournal(&journaled); err != nil {
+	return l.finishRecovery(&journaled)
+}
+
+// finishRecovery moves what the journal has to the log's own files, and then voids its pages.
+func (l *Log) finishRecovery(journaled *journalContent) error {
+	if err := l.replayJournal(journaled); err != nil {
+		return err
+	}
+	if err := l.recoverJournaledSaved(journaled); err != nil {
 		return err
 	}
 	if err := l.storeRecoveredMark(); err != nil {
 		return err
 	}
-	l.journal.needsStartFence = l.store.journal.isReady.Load() && !l.isNew // A first manifest has such a fence.
-	_, err = l.storeStartFence(nil)
+	l.journal.needsStartFence = l.store.journal.ringBytes.Load() > 0 && !l.isNew // A first manifest has such a fence.
+	_, err := l.storeStartFence(nil)
 	return ignoreError(err, ErrNoSpace)
 }
 
@@ -300,8 +313,8 @@ func (l *Log) selectTermDamage() error {
 
 func (l *Log) removeLastSegment(journaled *journalContent) error {
 	last := l.segments[len(l.segments)-1]
-	isJournaled := slices.ContainsFunc(journaled.pages, func(page journalPage) bool {
-		return page.position <= last.start.Position && last.start.Position < page.getEnd()
+	isJournaled := slices.ContainsFunc(journaled.entries, func(entry journalEntry) bool {
+		return entry.position <= last.start.Position && last.start.Position < entry.getEnd()
 	})
 	if !isJournaled {
 		if err := l.keepTornSegment(last, State{End: last.start}); err != nil {

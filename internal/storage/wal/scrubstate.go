@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -36,7 +37,8 @@ func (s *snapshot) findStored(position ids.Position) (*snapshot, extent) {
 }
 
 // StoreScrubState stores the segment that Scrub has reached and those with
-// known damage, at its first call and if they have changed. New damage is stored as soon as it is found.
+// known damage, if they have changed. Once the log has a finished segment, it also allocates the file.
+// New damage is stored as soon as it is found.
 func (l *Log) StoreScrubState() error {
 	l.scrubMutex.Lock()
 	defer l.scrubMutex.Unlock()
@@ -61,7 +63,9 @@ func (l *Log) storeScrubState(position *ids.Position) error {
 		}
 	}
 	state.Damaged = slices.Compact(state.Damaged)
-	if errors.Is(view.failure, ErrClosed) || l.isScrubStatePadded && state.Position == l.storedScrub.Position && slices.Equal(state.Damaged, l.storedScrub.Damaged) {
+	isUnchanged := state.Position == l.storedScrub.Position && slices.Equal(state.Damaged, l.storedScrub.Damaged)
+	hasOnlyLastSegment := len(view.segments) <= 1 && len(view.detached) == 0 // Recovery reads that anyway.
+	if errors.Is(view.failure, ErrClosed) || isUnchanged && (l.isScrubStatePadded || hasOnlyLastSegment) {
 		return nil
 	}
 	if len(state.Damaged) > len(l.storedScrub.Damaged) {
@@ -98,14 +102,19 @@ func (l *Log) writeScrubState(state scrubState) error {
 // recoverScrubState marks the stored segments as suspected, and makes Scrub continue its pass.
 // Otherwise a log whose process restarts more often than a pass takes would never be scrubbed to its end.
 func (l *Log) recoverScrubState() error {
-	err := vfs.ReadDocument(l.fs, filepath.Join(l.directory, scrubStateName), scrubStateVersion, &l.storedScrub)
+	path := filepath.Join(l.directory, scrubStateName)
+	data, err := vfs.ReadFile(l.fs, path)
+	if err == nil {
+		err = envelope.ParseJSON(data, scrubStateVersion, &l.storedScrub)
+	}
+	l.isScrubStatePadded = err == nil && len(data) >= vfs.MinBlockSize
 	switch isCorrupt := errors.Is(err, envelope.ErrCorrupt); {
 	case isCorrupt && !l.isSecondRecovery:
 		return errReadAgain
 	case isCorrupt || isMediaError(err):
 		return nil // A new pass finds the damage again.
 	case err != nil:
-		return err
+		return fmt.Errorf("read %s: %w", path, err)
 	}
 	view := l.getSnapshot()
 	if run, owner := view.findStored(l.storedScrub.Position); run != nil {

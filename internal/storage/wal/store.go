@@ -66,6 +66,8 @@ type Store struct {
 	isSecondRecovery bool
 	// appendedBytes counts the appends of all logs.
 	appendedBytes atomic.Int64
+	// logCount is len(logs).
+	logCount atomic.Int64
 
 	// mutex serializes the life cycle of logs, Maintain and Close, and is acquired before any mutex of a log.
 	mutex sync.Mutex
@@ -169,7 +171,8 @@ func (s *Store) newLog(id ids.LogID) *Log {
 
 func (s *Store) addLog(l *Log) {
 	s.logs, s.logsByID[l.id] = append(s.logs, l), l
-	delete(s.journal.recovered.pages, l.id)
+	s.logCount.Store(int64(len(s.logs)))
+	delete(s.journal.recovered.entries, l.id)
 }
 
 // addRecoveredLog runs before the first journal write.

@@ -70,9 +70,10 @@ func (w *workload) journalBoth() error {
 	if write == nil || next == nil {
 		return errNotJournaled
 	}
-	if !write.Join(next) {
+	if !write.Includes(next) {
 		return cmp.Or(w.requireEnd(write.Execute()), second.requireEnd(next.Execute()))
 	}
+	write.Seal()
 	err := write.WriteAndSync()
 	return cmp.Or(w.requireEnd(write.Finish(err)), second.requireEnd(next.Finish(err)))
 }
@@ -160,8 +161,7 @@ func TestJoinedWritesAreOneWriteAndOneSync(t *testing.T) {
 	for _, recordBytes := range []int{100, maxSmallStagingBytes / 2, 100} { // Two of the second size exceed one buffer.
 		require.NoError(t, errors.Join(first.Append(first.addRecords(recordBytes)), second.Append(second.addRecords(recordBytes))))
 		write, next := first.StartJournalWrite(), second.StartJournalWrite()
-		require.Equal(t, "whether writes join out of order", next.Join(write), false)
-		require.Equal(t, "whether writes join in order", write.Join(next), true)
+		require.Equal(t, "whether one write serves both logs", write.Includes(next), true)
 		calls := countCalls(first.memory, func() { require.NoError(t, errors.Join(write.Execute(), next.Finish(nil))) })
 		require.Equal(t, "calls", calls, map[vfs.Operation]int{vfs.OperationWrite: 1, vfs.OperationSync: 1})
 	}
@@ -249,7 +249,9 @@ func TestJournalWriteDoesNotAllocate(t *testing.T) {
 	require.NoError(t, log.Append(source.addRecords(100)))
 	require.Equal(t, "allocation count", testing.AllocsPerRun(100, func() {
 		log.state.Durable = log.state.Stored
-		err = cmp.Or(err, log.StartJournalWrite().Finish(nil))
+		write := log.StartJournalWrite()
+		write.Seal()
+		err = cmp.Or(err, write.Finish(nil))
 	}), 0)
 	require.NoError(t, err)
 }

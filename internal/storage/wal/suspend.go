@@ -25,6 +25,9 @@ func (l *Log) Suspend() error {
 	if err := l.recordFailure(l.applyPending()); err != nil {
 		return ignoreError(err, ErrNoSpace)
 	}
+	if l.GetLogCount() > maxSmallStoreLogs && l.doublewrite.fileBytes > max(maxIdleDoublewriteBytes, l.getMinDoublewriteBytes()) {
+		_ = l.resetDoublewrite() // It records an error that is final.
+	}
 	return l.recordFailure(l.suspendFiles())
 }
 
@@ -43,8 +46,7 @@ func (l *Log) suspendFiles() (err error) {
 		files = append(files, l.writer.file)
 	}
 	l.mutex.Unlock()
-	clear(l.staging[:])
-	d.buffer, d.stored.data = nil, slices.Clone(d.stored.data)
+	d.buffer, d.stored.data = nil, make([]byte, min(1, len(d.stored.data))) // After recovery, it matters only whether it is empty.
 	for _, file := range files {
 		if file != nil {
 			err = errors.Join(err, file.Close())

@@ -57,7 +57,7 @@ func (l *Log) DismissTornTails() {
 }
 
 func hasNonZeroByte(data []byte) bool {
-	return slices.ContainsFunc(data, func(value byte) bool { return value != 0 })
+	return bytes.Count(data, []byte{0}) < len(data)
 }
 
 // findTornEnd returns the end of the bytes after recovered that may have been whole batches, or else recovered.End.
@@ -116,7 +116,8 @@ func (l *Log) keepTornTails(journaled *journalContent) error {
 			return err
 		}
 	}
-	if err := l.keepTornTail(recovered.End, journalName, l.store.journal.selectTornPages(journaled, recovered.End.Position)); err != nil {
+	pages := l.store.journal.recovered.selectTornPages(l.id, journaled, recovered.End.Position)
+	if err := l.keepTornTail(recovered.End, journalName, pages); err != nil {
 		return err
 	}
 	defer func() { l.doublewrite.invalidBytes = nil }()

@@ -95,7 +95,7 @@ func (l *Log) truncateMemory(to ids.Point, checksum record.Checksum, lastIndex *
 	l.forgetDamage(Range{to.Position, noLimit})
 	l.state.End, l.state.LastChecksum, l.state.LastCheckpoint = to, checksum, lastIndex.points[0]
 	l.state.Terms = selectTermsBefore(l.state.Terms, to.Position)
-	for _, point := range []*ids.Point{&l.state.Durable, &l.state.Stored} {
+	for _, point := range []*ids.Point{&l.state.Durable, &l.state.Stored, &l.journal.saved} {
 		if to.Position < point.Position {
 			*point = to
 		}

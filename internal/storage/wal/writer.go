@@ -3,9 +3,6 @@ package wal
 import (
 	"errors"
 	"sync/atomic"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
@@ -16,27 +13,9 @@ const (
 	maxWriteBytes = 4 << 20
 	// maxUnthrottledBytes is the flush that is too small to consult a Throttle.
 	maxUnthrottledBytes = 256 << 10
-
-	maxSmallStagingBytes = 64 << 10
-	hugePageSize         = 2 << 20
 )
 
 func roundUp(size, unit int64) int64 { return (size + unit - 1) / unit * unit }
-
-// allocateStaging returns at least size bytes for direct writes. A large buffer asks for huge
-// pages: a write then takes a few entries of the device's queue instead of one for each 4 KiB,
-// and leaves room for others. See journal/flush-path.md.
-func allocateStaging(size int64) []byte {
-	if size <= maxSmallStagingBytes {
-		return vfs.AllocateAligned(maxSmallStagingBytes)
-	}
-	size = roundUp(size, hugePageSize)
-	buffer := make([]byte, size+hugePageSize)
-	buffer = buffer[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))%hugePageSize:][:size:size]
-	// Only advice. Pages that the heap has used before are dropped, so that they return as huge ones.
-	_ = errors.Join(unix.Madvise(buffer, unix.MADV_HUGEPAGE), unix.Madvise(buffer, unix.MADV_DONTNEED))
-	return buffer
-}
 
 // writableFile is a spare or the last segment.
 type writableFile struct {
@@ -135,8 +114,8 @@ func (l *Log) eraseStale(w *segmentWriter) error {
 	if err := l.stageBytes(tail); err != nil {
 		return err
 	}
-	block := resizeStaging(&l.staging[0], roundUp(int64(len(tail.data)), l.blockSize))
-	clear(block[copy(block, tail.data):])
+	block := vfs.AllocateAligned(roundUp(int64(len(tail.data)), l.blockSize))
+	copy(block, tail.data)
 	if err := w.file.write(block, tail.offset); err != nil {
 		return err
 	}
@@ -222,11 +201,3 @@ func (l *Log) writeToDoublewrite(w *segmentWriter, end ids.Position) error {
 
 // getPartialBlock returns what follows the last whole block of data.
 func (l *Log) getPartialBlock(data []byte) []byte { return data[len(data)-len(data)%int(l.blockSize):] }
-
-// resizeStaging returns the first size bytes of buffer, which it replaces if that is too short.
-func resizeStaging(buffer *[]byte, size int64) []byte {
-	if size > int64(len(*buffer)) {
-		*buffer = allocateStaging(size)
-	}
-	return (*buffer)[:size]
-}

@@ -1,0 +1,200 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+// journalContent is what the recovery of one log may take from a journal.
+type journalContent struct {
+	generation journalGeneration
+	end        ids.Position
+	// entries is in order of position.
+	entries []journalEntry
+	// mark and saved are the latest in entries.
+	mark  flushMark
+	saved ids.Point
+}
+
+// journalImage is the content of a journal's file.
+type journalImage struct {
+	entries map[ids.LogID][]journalEntry
+	// invalidPages holds the torn and the unreadable pages, by offset.
+	invalidPages map[int64][]byte
+	// invalidEntries holds what the headers in those pages claim.
+	invalidEntries map[ids.LogID][]journalEntry
+	fileBytes      int64
+}
+
+// readJournal reads the ring, and the pages that were copied out of it.
+func readJournal(fileSystem vfs.FS, directory string) (journalImage, error) {
+	image, err := readPages(fileSystem, filepath.Join(directory, journalName))
+	if err == nil {
+		err = image.addCopiedPages(fileSystem, directory)
+	}
+	return image, err
+}
+
+// readPages returns an empty result if there is no file.
+func readPages(fileSystem vfs.FS, path string) (journalImage, error) {
+	data, unreadableOffsets, err := vfs.SalvageBlocks(fileSystem, path)
+	if err = ignoreError(err, fs.ErrNotExist); err != nil {
+		return journalImage{}, fmt.Errorf("read the journal: %w", err)
+	}
+	image := journalImage{
+		entries: map[ids.LogID][]journalEntry{}, invalidPages: map[int64][]byte{}, invalidEntries: map[ids.LogID][]journalEntry{},
+	}
+	for page := range slices.Chunk(data, pageBytes) {
+		offset, entries := image.fileBytes, image.entries
+		image.fileBytes += int64(len(page))
+		body, err := envelope.Parse(page, FormatVersion)
+		version := uint32(FormatVersion)
+		if err == nil {
+			version = envelope.GetVersion(page)
+		} else if _, isUnreadable := slices.BinarySearch(unreadableOffsets, offset); isUnreadable || hasNonZeroByte(page) {
+			image.invalidPages[offset] = slices.Clone(page)
+			body, entries = page[min(len(page), envelope.HeaderSize):], image.invalidEntries
+		}
+		for log, entry := range parseEntries(body, version) {
+			entry.offset = offset
+			entries[log] = append(entries[log], entry)
+		}
+	}
+	return image, nil
+}
+
+// selectTornPages returns the log in content's entries after end, and each invalid page that may have the next entry of log.
+func (image *journalImage) selectTornPages(log ids.LogID, content *journalContent, end ids.Position) (data []byte) {
+	offsets := []int64{0, 0} // The ring restarts there at its end, and at each start.
+	for _, entry := range content.entries {
+		if entry.position < end || len(entry.data) == 0 {
+			offsets[0] = entry.offset + pageBytes
+		}
+		if entry.getEnd() > end {
+			data = append(data, entry.data[max(end, entry.position)-entry.position:]...)
+		}
+	}
+	for _, entry := range image.invalidEntries[log] {
+		if entry.generation >= content.generation && entry.position <= end && end < entry.getEnd() {
+			offsets = append(offsets, entry.offset)
+		}
+	}
+	for index, offset := range offsets {
+		if !slices.Contains(offsets[:index], offset) {
+			data = append(data, image.invalidPages[offset]...)
+		}
+	}
+	return data
+}
+
+// selectContent returns the newest generation among the entries of one log, up to fence.
+func selectContent(entries []journalEntry, fence journalFence) journalContent {
+	content := journalContent{generation: fence.generation}
+	for _, entry := range entries {
+		content.generation = max(content.generation, entry.generation)
+	}
+	limit := noLimit
+	if content.generation == fence.generation {
+		limit = fence.limit
+	}
+	for _, entry := range entries {
+		if entry.generation == content.generation && entry.position < limit {
+			entry.data = entry.data[:min(entry.getEnd(), limit)-entry.position]
+			content.entries, content.end = append(content.entries, entry), max(content.end, entry.getEnd())
+			if entry.mark.end.Position > content.mark.end.Position {
+				content.mark = entry.mark
+			}
+			if entry.saved.Position > content.saved.Position {
+				content.saved = entry.saved
+			}
+		}
+	}
+	slices.SortFunc(content.entries, func(left, right journalEntry) int { return cmp.Compare(left.position, right.position) })
+	return content
+}
+
+// listSegments returns, in order, segments that include each one of which c has a byte.
+func (c *journalContent) listSegments() (segments []segment) {
+	for _, entry := range c.entries {
+		segments = append(segments, entry.mark.segment, entry.lastSegment)
+	}
+	slices.SortFunc(segments, func(left, right segment) int { return cmp.Compare(left.start.Position, right.start.Position) })
+	return slices.Compact(segments)
+}
+
+// readContiguous returns the bytes from position up to the first that no entry has.
+func (c *journalContent) readContiguous(position ids.Position) (data []byte) {
+	for _, entry := range c.entries {
+		if next := position + ids.Position(len(data)); entry.position <= next && next < entry.getEnd() {
+			data = append(data, entry.data[next-entry.position:]...)
+		}
+	}
+	return data
+}
+
+// selectBatches returns the whole batches that continue the log which state describes.
+func (c *journalContent) selectBatches(state State) []byte {
+	data, validBytes := c.readContiguous(state.End.Position), 0
+	for batch, err := range record.Batches(data) {
+		if err != nil || batch.Verify() != nil || state.checkSuccessor(batch.Header) != nil {
+			break
+		}
+		state.advance(batch.Header)
+		validBytes += batch.Length
+	}
+	return data[:validBytes]
+}
+
+func (s *Store) loadJournal() error {
+	j := &s.journal
+	// The last write of a killed process may still be in progress.
+	if previous, err := s.fs.Open(j.path, vfs.ReadWrite|vfs.Exclusive); err == nil {
+		_ = previous.Close() // Nothing was written.
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.syncAndDropCache(j.path); err != nil {
+		return err
+	}
+	image, err := readJournal(s.fs, s.directory)
+	if j.recovered = image; err != nil || image.fileBytes == 0 {
+		return err
+	}
+	return s.openJournal(image.fileBytes)
+}
+
+// replayJournal runs once the segments are recovered. It needs no space: what the segments
+// cannot take stays in the cache and in the journal, as it did before the restart.
+func (l *Log) replayJournal(content *journalContent) error {
+	if len(l.segments) == 0 {
+		return nil
+	}
+	if err := l.Append(content.selectBatches(l.state)); err != nil {
+		return err
+	}
+	l.state.Durable = l.state.End
+	return ignoreError(l.Flush(), ErrNoSpace)
+}
+
+// recoverJournaledSaved stores the saved point of content, once the segments have what was replayed.
+func (l *Log) recoverJournaledSaved(content *journalContent) error {
+	if content.saved.Position > l.state.End.Position {
+		return nil
+	}
+	return ignoreError(ignoreError(l.RecordSaved(content.saved), ErrNoSpace), ErrOutOfRange)
+}
+
+// pinRing refuses all writes until l has stored its log before end, whose pages may be anywhere.
+// A live write at nextOffset leaves no space in the ring.
+func (j *journal) pinRing(l *Log, end ids.Position) {
+	j.live = append(j.live, liveWrite{j.nextOffset, l, l.journal.generation, end})
+}
