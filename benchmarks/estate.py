@@ -8,6 +8,7 @@ Usage: estate.py [--logs 3000] BINARY
 """
 
 import argparse
+import functools
 import json
 import os
 import sys
@@ -22,7 +23,7 @@ from commands import CommandRunner
 
 FULL_LOG_COUNT, FULL_RATE, ACTIVE_SHARE, LOG_SKEW = 3000, 200_000, 0.4, 1.2
 MAX_PAUSE_MS, MAX_FAILOVER_MS, FAILURE_TIMEOUT_MS = 200, 500, 2000
-IDLE_SECONDS, SETTLE_SECONDS, FAULT_DELAY_SECONDS = 5, 10, 3
+IDLE_SECONDS, SETTLE_SECONDS, FAULT_DELAY_SECONDS, DRAIN_TIMEOUT_SECONDS = 5, 10, 3, 25
 
 
 @dataclass
@@ -49,6 +50,15 @@ class Estate(CommandRunner):
             if time.monotonic() > deadline:
                 raise TimeoutError("the logs are not healthy after 300 s")
             time.sleep(0.5)
+
+    def count_failovers(self, before: dict[str, dict[str, Any]]) -> int:
+        """Count the appointments without the primary's consent since before, a result of list_logs."""
+        return sum(
+            entry["change"]["kind"] in ("failover", "recover") and entry["epoch"] > before[name]["epoch"]
+            for name, log in self.list_logs().items()
+            if log["term"] != before[name]["term"]
+            for entry in json.loads(self.run(f"history --json --log {name}"))["entries"]
+        )
 
     def measure_seconds(self, arguments: str) -> float:
         started_at = time.monotonic()
@@ -162,14 +172,26 @@ def measure_replacement(estate: Estate) -> None:
     _, waits = estate.run_load(replace_node)
     after = estate.list_logs()
     estate.report_figure("longest wait while a node is replaced", max(waits.values()), MAX_PAUSE_MS, "ms")
-    failover_count = sum(
-        entry["change"]["kind"] == "failover" and entry["epoch"] > before[name]["epoch"]
-        for name, log in after.items()
-        if log["term"] != before[name]["term"]
-        for entry in json.loads(estate.run(f"history --json --log {name}"))["entries"]
-    )
-    estate.report_figure("failovers meanwhile", failover_count, 0, "logs")
+    estate.report_figure("failovers meanwhile", estate.count_failovers(before), 0, "logs")
     estate.report_figure("replicas on the removed node", sum("west-2" in log["replicas"] for log in after.values()), 0, "logs")
+
+
+def measure_rolling_restart(estate: Estate) -> None:
+    """Restart each process under a load of its own, since the stops alone outlast one."""
+    before, longest_ms, stop_seconds = estate.list_logs(), {}, []
+
+    def restart_process(name: str) -> None:
+        stop_seconds.append(estate.measure_seconds(f"dev stop {name}"))
+        estate.run(f"dev start {name}")
+
+    for process in json.loads(estate.run("dev list --json"))["processes"]:
+        _, waits = estate.run_load(functools.partial(restart_process, process["name"]))
+        longest_ms[process["name"]] = max(waits.values())
+        estate.wait_until_healthy()
+    print("        longest wait by process:", ", ".join(f"{name} {wait:.0f} ms" for name, wait in longest_ms.items()))
+    estate.report_figure(f"longest wait while {len(longest_ms)} processes restart in turn", max(longest_ms.values()), MAX_PAUSE_MS, "ms")
+    estate.report_figure("failovers meanwhile", estate.count_failovers(before), 0, "logs")
+    estate.report_figure("longest stop", max(stop_seconds), DRAIN_TIMEOUT_SECONDS, "s")
 
 
 def measure_estate(estate: Estate) -> None:
@@ -180,6 +202,7 @@ def measure_estate(estate: Estate) -> None:
         measure_steady_load,
         lambda estate: measure_node_fault(estate, "kill", "start", MAX_FAILOVER_MS),
         lambda estate: measure_node_fault(estate, "pause", "resume", FAILURE_TIMEOUT_MS + MAX_FAILOVER_MS),
+        measure_rolling_restart,
         measure_replacement,
         lambda estate: measure_site_loss(estate, "main", "kill", "start"),
         lambda estate: measure_site_loss(estate, "east", "pause", "resume"),

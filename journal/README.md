@@ -15,6 +15,7 @@ has the current figures.
 | [host-store](host-store.md) | How do the logs of a host share a journal, a cache, free space and one committer? |
 | [many-logs-interfaces](many-logs-interfaces.md) | How are the cluster's record, a log's record and a node's metadata kept apart, and what remains for many logs? |
 | [host-state-machine](host-state-machine.md) | Who speaks to the witnesses for a node's logs, and when is a replica created, stopped or deleted? |
+| [drain](drain.md) | How does a node leave all its roles before a stop, and when does it give up? |
 | [quiescence](quiescence.md) | What does an idle log cost, and how does it stay fresh without messages? |
 | [cold-start](cold-start.md) | Why does a cluster collapse when thousands of logs wake at once? |
 | [certificates-in-use](certificates-in-use.md) | How does the cluster know which certificates its clients have, and change its authority or start on empty volumes safely? |

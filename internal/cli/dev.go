@@ -33,6 +33,7 @@ func newDevCommand() *cobra.Command {
 	command.PersistentFlags().String(devDirectoryFlag, ".epochlog", "`directory` of the cluster's state")
 	command.AddCommand(
 		newDevUpCommand(), newDevDownCommand(), newDevListCommand(), newDevAddCommand(),
+		newDevProcessCommand(devcluster.ActionStop, "Stop processes with SIGTERM, and wait until they have drained and ended"),
 		newDevProcessCommand(devcluster.ActionKill, "Kill processes with SIGKILL"),
 		newDevProcessCommand(devcluster.ActionPause, "Freeze processes with SIGSTOP"),
 		newDevProcessCommand(devcluster.ActionResume, "Resume frozen processes with SIGCONT"),

@@ -29,9 +29,14 @@ import (
 
 const profileDirectoryVariable = "EPOCHLOG_PROFILE_DIRECTORY"
 
+// defaultDrainTimeout leaves time to close the logs within the 30 s after which Kubernetes sends SIGKILL.
+const defaultDrainTimeout = units.Duration(25 * time.Second)
+
 // service is an opened node or witness.
 type service struct {
-	serve       func(context.Context, http.Handler) error
+	serve func(context.Context, http.Handler) error
+	// drain passes its roles on while serve still runs.
+	drain       func(context.Context)
 	api, health http.Handler
 	credentials *pki.Credentials
 }
@@ -41,7 +46,10 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node --config FILE",
 		Short: "Run a data node",
 		Long: `Run the data node of a bundle from 'init' or 'standby add', until SIGTERM or SIGINT.
-The witnesses decide whether it is the primary or a standby. It logs to stderr.`,
+The witnesses decide whether it is the primary or a standby. It logs to stderr.
+
+At the signal it first hands its logs over and leaves every commit set, as 'drain' does.
+If that cannot finish, it logs why and stops. A second signal ends it at once.`,
 	}
 	return defineProcess(command, pki.RoleNode, func(process *config.Process, logger *slog.Logger) (*service, error) {
 		node.TuneRuntime()
@@ -55,7 +63,10 @@ The witnesses decide whether it is the primary or a standby. It logs to stderr.`
 			go receiver.RunEmbedded(ctx, server.ListReplicas, process.Name, logger)
 			return server.Serve(ctx, handler)
 		}
-		return &service{serve, httpapi.NewNodeHandler(server, process), httpapi.NewNodeHealthHandler(server), server.GetCredentials()}, nil
+		return &service{
+			serve: serve, drain: server.Drain, credentials: server.GetCredentials(),
+			api: httpapi.NewNodeHandler(server, process), health: httpapi.NewNodeHealthHandler(server),
+		}, nil
 	})
 }
 
@@ -63,7 +74,8 @@ func newWitnessCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "witness --config FILE",
 		Short: "Run a witness, or change the set of witnesses",
-		Long:  `Run the witness of a bundle from 'init' or 'witness add', until SIGTERM or SIGINT. It logs to stderr.`,
+		Long: `Run the witness of a bundle from 'init' or 'witness add', until SIGTERM or SIGINT. It logs to stderr.
+The witnesses' leader first passes its leadership on.`,
 	}
 	command.AddCommand(newWitnessAddCommand(), newWitnessRemoveCommand(), newWitnessReplaceCommand())
 	return defineProcess(command, pki.RoleWitness, func(process *config.Process, logger *slog.Logger) (*service, error) {
@@ -71,7 +83,10 @@ func newWitnessCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return &service{server.Serve, httpapi.NewWitnessHandler(server, process), httpapi.NewWitnessHealthHandler(server), server.GetCredentials()}, nil
+		return &service{
+			serve: server.Serve, drain: server.Resign, credentials: server.GetCredentials(),
+			api: httpapi.NewWitnessHandler(server, process), health: httpapi.NewWitnessHealthHandler(server),
+		}, nil
 	})
 }
 
@@ -85,10 +100,11 @@ type processRunner struct {
 	logLevel         slog.Level
 	profileDirectory string
 	profileDuration  units.Duration
+	drainTimeout     units.Duration
 }
 
 func defineProcess(command *cobra.Command, role pki.Role, open func(*config.Process, *slog.Logger) (*service, error)) *cobra.Command {
-	runner := &processRunner{role: role, open: open, profileDuration: units.Duration(10 * time.Second)}
+	runner := &processRunner{role: role, open: open, profileDuration: units.Duration(10 * time.Second), drainTimeout: defaultDrainTimeout}
 	flags := command.Flags()
 	flags.StringVar(&runner.configPath, "config", "", "configuration `file`: config.toml in the bundle")
 	flags.StringVar(&runner.logFormat, "log-format", "json", "`format` of log lines: json or text")
@@ -96,6 +112,7 @@ func defineProcess(command *cobra.Command, role pki.Role, open func(*config.Proc
 	flags.StringVar(&runner.profileDirectory, "profile-directory", "",
 		"write profiles to this `directory` on SIGUSR1, and a trace on SIGUSR2 (default $"+profileDirectoryVariable+", else off)")
 	flags.Var(&runner.profileDuration, "profile-duration", "length of a profile or trace")
+	flags.Var(&runner.drainTimeout, "drain-timeout", "longest wait, after SIGTERM or SIGINT, for others to take over; 0s stops at once")
 	requireFlags(command, "config")
 	command.Args, command.RunE = cobra.NoArgs, runner.runCommand
 	return command
@@ -186,7 +203,23 @@ func (r *processRunner) serveProcess(ctx context.Context, process *config.Proces
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	return r.serveUntilDrained(ctx, process, opened, logger)
+}
+
+// serveUntilDrained serves until signaled has ended and the drain that follows is over.
+func (r *processRunner) serveUntilDrained(signaled context.Context, process *config.Process, opened *service, logger *slog.Logger) error {
+	lifetime, stop := context.WithCancel(context.WithoutCancel(signaled))
+	defer stop()
+	group, ctx := errgroup.WithContext(lifetime)
+	defer context.AfterFunc(signaled, func() {
+		defer stop()
+		timeout := fmt.Errorf("--drain-timeout of %s has passed", r.drainTimeout)
+		draining, cancel := context.WithTimeoutCause(ctx, time.Duration(r.drainTimeout), timeout)
+		defer cancel()
+		if r.drainTimeout > 0 {
+			opened.drain(draining)
+		}
+	})()
 	persistSeenClients(ctx, opened.credentials.GetSeenClients(), process.DataDirectory, logger)
 	if process.HealthAddress != "" {
 		group.Go(func() error {

@@ -74,6 +74,7 @@ func NewRootCommand() *cobra.Command {
 		newRebalanceCommand(),
 		newPolicyCommand(),
 		newSwitchoverCommand(),
+		newDrainCommand(),
 		newFailoverCommand(),
 		newHistoryCommand(),
 		newVerifyCommand(),

@@ -171,6 +171,7 @@ func formatMemberRow(status *admin.Status, member admin.MemberStatus) []string {
 	if member.Retiring {
 		role += ", retiring"
 	}
+	role += describeDrain(member.Drain)
 	if member.Relay != "" {
 		role += " via " + member.Relay
 	} else if len(member.CatchUpSources) > 0 {

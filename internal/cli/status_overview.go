@@ -38,6 +38,7 @@ func writeOverview(output io.Writer, status *admin.Status) {
 		if node.Retiring {
 			state += ", retiring"
 		}
+		state += describeDrain(node.Drain)
 		rows = append(rows, []string{
 			node.Name, node.Site, state, fmt.Sprint(node.PrimaryCount), fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.UnreadableCount),
 			units.FormatBytes(node.HeldBytes),

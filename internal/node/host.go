@@ -154,7 +154,9 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 		return errors.Join(err, h.closeStorage())
 	}
 	defer context.AfterFunc(ctx, func() { h.stop(errStopped) })()
-	h.mesh = transport.NewMesh(h.dialer, transport.MeshHandlers{Receive: h.handleControl, Rejected: h.handleRejection, Logger: h.logger})
+	h.mesh = transport.NewMesh(h.dialer, transport.MeshHandlers{
+		Receive: h.handleControl, Refused: h.handleRefused, Rejected: h.handleRejection, Logger: h.logger,
+	})
 	h.listener = &transport.Server{
 		Credentials:    h.credentials,
 		Cluster:        h.process.Cluster,

@@ -41,7 +41,13 @@ func (r *Replica) GetBounds(ctx context.Context) (wire.Bounds, error) {
 
 // GetStatus describes the node to an operator.
 func (r *Replica) GetStatus() wire.NodeStatus {
-	status := queryReplica(r, r.core.GetStatus)
+	status := queryReplica(r, func(now time.Time) wire.NodeStatus {
+		status := r.core.GetStatus(now)
+		if r.GetLogID() == ids.DefaultLog {
+			status.Drain = r.host.hostCore.GetDrainStatus()
+		}
+		return status
+	})
 	if failures := r.host.ListFailedReplicas(); r.GetLogID() == ids.DefaultLog {
 		status.FailedReplicas = failures[:min(len(failures), wire.MaxFailedReplicas)]
 	}

@@ -78,6 +78,7 @@ type Core struct {
 	// leadership is set while this witness leads the Raft group.
 	leadership    *leadership
 	transferredAt time.Time
+	resignation   *resignation
 	authority     authority
 	endorsement   endorsement
 
@@ -184,6 +185,9 @@ func (c *Core) HandleRefused(now time.Time, endpoint wire.Endpoint, dialedAt tim
 		c.handleWitnessRefused(endpoint)
 		c.handleHostRefused(endpoint, dialedAt)
 		c.recordRoundRefusal(endpoint.Name)
+		if c.resignation != nil {
+			c.resignation.refused[endpoint.Name] = true
+		}
 	})
 }
 

@@ -75,7 +75,7 @@ func (c *Core) retargetHosts() {
 	})
 }
 
-// isHostReachable reports whether the node name answers this witness, and is healthy.
+// isHostReachable reports whether the node name answers this witness, is healthy, and is not about to stop.
 func (c *Core) isHostReachable(name string) bool {
 	host := c.detector.hosts[name]
 	return host != nil && host.isHealthy && !host.isRefused && !c.hasElapsed(host.repliedAt, 3*standbyProbeInterval)
@@ -228,7 +228,7 @@ func (c *Core) recordHostState(host *hostMonitor, reply *wire.ProbeReply) {
 		host.boot, host.bootCount, host.disk, host.savedAfter = reply.Boot, c.nonceCount, "", 0
 	}
 	if reported := reply.FindReport(ids.DefaultLog); reported != nil {
-		host.disk, host.isHealthy = reported.Report.Process.Disk, reported.Report.Healthy && reported.Report.Confirmed
+		host.disk, host.isHealthy = reported.Report.Process.Disk, reported.Report.Healthy && reported.Report.Confirmed && !reply.IsDraining
 	}
 	host.replyCount, host.repliedAt, host.isRefused = reply.Nonce.Count, c.now, false
 	host.isSaving, host.savedVersion = reply.SavedVersion > host.savedVersion, reply.SavedVersion

@@ -336,6 +336,6 @@ func encodeArguments(change topology.Change) []byte {
 	change.Time, change.Copies, change.Evidence, change.Unreported, change.WitnessKey = time.Time{}, nil, nil, nil, nil
 	change.AllowHistoryLoss = change.AllowHistoryLoss && change.Kind == topology.KindTrim // In other changes it is only a permission.
 	change.Until, change.Revocation.IssuedBefore = time.Time{}, time.Time{}
-	change.Log, change.Replicas, change.HasOtherLogs = 0, nil, false
+	change.Log, change.Replicas, change.HasOtherLogs, change.Boot = 0, nil, false, ""
 	return encodeJSON(change)
 }

@@ -115,6 +115,7 @@ func (s *logSimulation) recordEpoch(applied *topology.View, entry topology.Histo
 	if change.Kind == topology.KindRecordLoss {
 		s.checkRecordedLoss(previous.configuration, change)
 	}
+	s.checkOffer(previous.configuration, change)
 	s.checkAppointment(previous, next, change)
 	s.checkMembers(previous.configuration, next, change)
 	s.checkEpochSites(previous.configuration, next, change)

@@ -22,6 +22,7 @@ func runOnDefaultLog(run func(*logSimulation)) func(*logSimulation) {
 // faultActions are all the faults. Each seed enables some.
 var faultActions = []action{
 	{"kill", func(s *logSimulation) { s.crashHost(s.drawServer(), (*host).killProcess) }},
+	{"SIGTERM", (*logSimulation).injectTermination},
 	{"power cut", func(s *logSimulation) { s.crashHost(s.drawServer(), (*host).cutPower) }},
 	{"site power cut", func(s *logSimulation) { s.cutPower(s.listSite(s.drawServer().site)) }},
 	{"total power cut", func(s *logSimulation) { s.cutPower(s.listServers()) }},

@@ -128,6 +128,9 @@ func (h *host) getWitness() *witnessShell {
 // its sockets, disk and clock.
 type shell interface {
 	handleControl(from *host, message *wire.Control)
+	handleRefused(target *host, dialedAt time.Time)
+	// advanceStop is repeated after SIGTERM, until it reports that the process may end.
+	advanceStop() (isOver bool)
 	// finishStep runs after every step of the process.
 	finishStep()
 	// releaseResources runs after the process has ended.
@@ -152,6 +155,8 @@ type process struct {
 
 	hasEnded bool
 	isPaused bool
+	// isStopping is true after SIGTERM, and wasDrained once that or an operator has asked for a drain.
+	isStopping, wasDrained bool
 	// backlog holds the events that came due during a pause.
 	backlog []func()
 	sockets []*socket

@@ -115,9 +115,9 @@ func (p *process) deliverControl(target *host, message *wire.Control) {
 	if receiver := target.process; target.isRunning() {
 		s.traceControl(p.host, target, message)
 		receiver.runStep(func() { receiver.shell.handleControl(p.host, message) })
-	} else if witness, ok := p.shell.(*witnessShell); ok && !target.isPoweredOff && s.isReachable(target, p.host) {
+	} else if _, isWitness := p.shell.(*witnessShell); (isWitness || p.isStopping) && !target.isPoweredOff && s.isReachable(target, p.host) {
 		dialedAt := p.readClock()
-		p.schedule(s.drawLatency(target, p.host), func() { witness.handleRefused(target, dialedAt) })
+		p.schedule(s.drawLatency(target, p.host), func() { p.shell.handleRefused(target, dialedAt) })
 	}
 }
 

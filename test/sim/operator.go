@@ -182,6 +182,7 @@ var operatorActions = []action{
 	{"resync member", func(s *logSimulation) { s.changeMember(topology.KindResyncStandby, s.drawNode()) }},
 	{"retire primary", func(s *logSimulation) { s.changeMember(topology.KindRemoveStandby, s.getPrimaryHost()) }},
 	{"switchover", func(s *logSimulation) { s.changeMember(topology.KindRequestSwitchover, s.drawNode()) }},
+	{"drain", runOnDefaultLog((*logSimulation).drainRandomNode)},
 	{"change member with its own window", (*logSimulation).changeHistoryKeeper},
 	{"set member", (*logSimulation).setMember},
 	{"set sync_standbys", (*logSimulation).setSyncStandbys},

@@ -100,13 +100,14 @@ func (s *logSimulation) submitProbeCall() {
 }
 
 // superviseCluster and superviseLog take the only actions that the cluster may wait for: they start processes,
-// resume failover, replace members, and give an override where the fault model says that one is needed.
+// resume failover, end drains, replace members, and give an override where the fault model says that one is needed.
 func (s *simulation) superviseCluster() {
 	for _, h := range s.listServers() {
 		if s.defaultLog.findMember(h) != nil || h.kind == kindWitness {
 			h.startProcess()
 		}
 	}
+	s.defaultLog.cancelDrains()
 	if target := s.drawRunningWitness(); !s.getCluster().FailoverPausedUntil.IsZero() && target != nil {
 		s.defaultLog.submitChange(target, topology.Change{Kind: topology.KindPauseFailover})
 	}

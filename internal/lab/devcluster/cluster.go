@@ -270,6 +270,7 @@ func (c *Cluster) Close() {
 	for _, process := range c.ListProcesses() {
 		names = append(names, process.Name)
 	}
+	c.Heal()                  // A draining node would wait for the witnesses behind a partition.
 	_ = c.Terminate(names...) // fails only if the cluster is closed already
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -28,6 +28,7 @@ const (
 	ActionList         Action = "list"
 	ActionDown         Action = "down"
 	ActionAdd          Action = "add"
+	ActionStop         Action = "stop"
 	ActionKill         Action = "kill"
 	ActionPause        Action = "pause"
 	ActionResume       Action = "resume"
@@ -114,7 +115,7 @@ func (c *Cluster) serveConnection(ctx context.Context, connection net.Conn, clos
 
 func (c *Cluster) executeRequest(request Request) error {
 	actions := map[Action]func(...string) error{
-		ActionKill: c.Kill, ActionPause: c.Pause, ActionResume: c.Resume, ActionStart: c.Start,
+		ActionStop: c.Terminate, ActionKill: c.Kill, ActionPause: c.Pause, ActionResume: c.Resume, ActionStart: c.Start,
 		ActionWipe: c.Wipe, ActionSaveImage: c.SaveImage, ActionRestoreImage: c.RestoreImage,
 		ActionList:      func(...string) error { return nil },
 		ActionHeal:      func(...string) error { c.Heal(); return nil },

@@ -30,7 +30,7 @@ func (m *Member) estimateEntryCost() time.Duration {
 
 // isDoubtful reports whether m is a last resort among the standbys that are fit.
 func (m *Member) isDoubtful() bool {
-	return m.fitness == reserve || m.probation > 0 || !m.droppedUntil.IsZero() || m.Stall > candidateTimeout+m.RoundTrip
+	return m.fitness == reserve || m.IsDraining || m.probation > 0 || !m.droppedUntil.IsZero() || m.Stall > candidateTimeout+m.RoundTrip
 }
 
 // estimateBestDelay finds the latency of the fastest set. A commit waits for the slowest member of a set.

@@ -26,6 +26,8 @@ type Status struct {
 	IsAwaited bool
 	// IsFull and IsImpaired are about its disk.
 	IsFull, IsImpaired bool
+	// IsDraining is true while its process is about to stop. It then enters only if writes have no other standby.
+	IsDraining bool
 	// HasUniqueLog is true while others need its log, and LacksHistory while it needs theirs.
 	HasUniqueLog, LacksHistory bool
 	// LinkDelay is the latest round trip, and RoundTrip its recent minimum.
@@ -98,10 +100,12 @@ func (s *Selector) assessStandby(m *Member) assessment {
 		return assessment{unfit, "has stalled"}
 	case !m.isIncumbent && !mayEnter:
 		return assessment{fitness: unfit}
-	case !m.isIncumbent && (isLeaving || !m.IsAwaited && m.BacklogBytes > 0):
+	case !m.isIncumbent && (isLeaving || m.IsDraining || !m.IsAwaited && m.BacklogBytes > 0):
 		return assessment{fitness: lagging}
 	case isLeaving && !m.HasUniqueLog:
 		return assessment{leaving, "is retiring or not sync_eligible"}
+	case m.IsDraining:
+		return assessment{leaving, "is draining"}
 	case m.IsFull:
 		return assessment{full, "has a full disk"}
 	case m.Member.ID == s.cluster.Configuration.SwitchoverTarget:

@@ -123,8 +123,9 @@ func (s *Selector) observeCluster(now time.Time, cluster Cluster) {
 		m.setInCommitSet(now, configuration.IsInCommitSet(m.Member.ID))
 		s.isBlocked = s.isBlocked || m.isInCommitSet && (!m.isIncumbent || !m.IsServing)
 	}
+	isAnyDraining := slices.ContainsFunc(cluster.Standbys, func(m *Member) bool { return m.isIncumbent && m.IsDraining })
 	for _, m := range cluster.Standbys {
-		m.updateFitness(now, s.assessStandby(m), configuration.IsCandidateNeeded(m.Member.ID))
+		m.updateFitness(now, s.assessStandby(m), isAnyDraining || configuration.IsCandidateNeeded(m.Member.ID))
 	}
 }
 

@@ -18,6 +18,7 @@ const maxMessageRecords = 32
 // HandleControl handles a message from a witness.
 func (c *Core) HandleControl(now time.Time, from wire.Peer, message *wire.Control) {
 	isCurrent := c.witnesses.HasProcess(from)
+	delete(c.refusingWitnesses, from.Name)
 	switch {
 	case !from.IsWitness || c.isHalted:
 	case message.Probe != nil && isCurrent:
@@ -51,7 +52,7 @@ func (c *Core) answerProbe(now time.Time, from wire.Endpoint, probe *wire.Probe)
 	}
 	unfitCount := min(len(c.unfitLogs), wire.MaxUnfitLogs)
 	reply := &wire.ProbeReply{
-		Nonce: probe.Nonce, Boot: c.options.Replica.Boot,
+		Nonce: probe.Nonce, Boot: c.options.Replica.Boot, IsDraining: c.drainStatus != nil,
 		UnfitLogs: slices.Clone(c.unfitLogs[:unfitCount]), HasMoreUnfitLogs: unfitCount < len(c.unfitLogs),
 	}
 	for _, log := range probe.Logs[:min(len(probe.Logs), wire.MaxProbeLogs)] {

@@ -19,6 +19,7 @@
 //	polls.go      ask them
 //	proposals.go  send them the primaries' proposals
 //	lifecycle.go  open, stop and close replicas
+//	drain.go      take them out of their commit sets before a stop
 //	removals.go   decide which to delete
 //	survey.go     tell witnesses that may have lost epochs what the host knows
 //	job.go        the disk work of the life cycle, which the caller runs
@@ -120,6 +121,7 @@ type Core struct {
 	pollState
 	proposalState
 	lifecycleState
+	drainState
 	ready Ready
 }
 
@@ -147,6 +149,7 @@ func (c *Core) Tick(now time.Time) {
 	c.monitor.Tick(now)
 	c.pollWitnesses(now)
 	c.retryFailures(now)
+	c.reviewDrain(now)
 	c.isReadDue = true
 }
 

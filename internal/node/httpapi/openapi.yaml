@@ -757,16 +757,16 @@ components:
           enum: [add_standby, remove_standby, resync_standby, add_witness, remove_witness, set_policy, set_member, trim,
                  request_switchover, pause_failover, set_database, revoke, grant_access, revoke_access,
                  trust_disks, allow_data_loss, trust_offsets,
-                 set_placement, delete_log, rebalance]
+                 set_placement, delete_log, rebalance, drain_node]
         request_id: {type: string, description: A unique string. A retry with the same one is applied once.}
         if_epoch: {type: integer, format: int64, description: Refuse the change unless this is the newest epoch.}
         reason: {type: string, description: Kept in the history.}
         dry_run: {type: boolean, description: Report the plan and change nothing.}
-        name: {type: string, description: "The member or witness to remove, resync, set or switch over to."}
+        name: {type: string, description: "The member or witness to remove, resync, set, drain or switch over to."}
         member: {$ref: "#/components/schemas/Member"}
         witness: {$ref: "#/components/schemas/Witness"}
         key: {type: string, description: For set_policy and set_member.}
-        value: {type: string, description: For set_policy and set_member.}
+        value: {type: string, description: "For set_policy and set_member. With drain_node, `cancel` ends the drain."}
         offset: {$ref: "#/components/schemas/Offset"}
         until: {type: string, format: date-time, description: "For pause_failover. Without it, failover resumes."}
         database: {$ref: "#/components/schemas/Database"}
@@ -982,6 +982,15 @@ components:
         address: {type: string}
         role: {type: string, enum: [primary, sync, async, joining, needs_resync]}
         retiring: {type: boolean}
+        drain:
+          type: object
+          description: Present in the status of `default` while the node is draining. It may be stopped once remaining_logs is 0.
+          properties:
+            stopping: {type: boolean, description: The node has had SIGTERM or SIGINT.}
+            remaining_logs: {type: integer}
+            blocked_logs: {type: integer}
+            reason: {type: string, description: One blocked log and its cause.}
+            stalled: {type: boolean, description: No remaining log is expected to advance by itself.}
         reachable: {type: boolean}
         connected: {type: boolean}
         readable: {type: boolean}

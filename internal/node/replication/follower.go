@@ -50,6 +50,8 @@ type follower struct {
 	// offer is the last that arrived on link, and sentHolding the last report on it.
 	offer       wire.Offer
 	sentHolding *wire.Holding
+	// drainBlocker is the last that a primary sent during this drain.
+	drainBlocker wire.DrainBlocker
 	// urgent is true if this node was in the wait set, or warm, at the last Ship.
 	urgent bool
 	// isRepairRejected is true if a peer's batches did not fit the log around the damage at the last repair.
@@ -78,6 +80,7 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 	ledger, isLedger := message.(*wire.Ledger)
 	directory, isDirectory := message.(*wire.Directory)
 	archiveOrder, isArchiveOrder := message.(*wire.ArchiveOrder)
+	drainBlocker, isDrainBlocker := message.(*wire.DrainBlocker)
 	switch isNew := link != f.link && link != f.source; {
 	case isShip && link == f.link:
 		f.handleShip(now, ship)
@@ -97,6 +100,8 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 	case isArchiveOrder && link == f.link:
 		f.node.archive.HandleOrder(archiveOrder)
 		f.node.runArchiveJobs(now)
+	case isDrainBlocker && link == f.link:
+		f.drainBlocker = *drainBlocker
 	case isOrder && link == f.link:
 		f.handleRelayOrder(order)
 	default:
@@ -190,6 +195,7 @@ func (f *follower) makeAck(now time.Time) wire.Ack {
 		ArrivingBytes:   f.arrivingBytes,
 		RelayAssignment: f.assignment,
 		IsYieldingDisk:  now.Before(node.disk.yieldingUntil),
+		IsDraining:      node.isDraining,
 	}
 }
 

@@ -15,6 +15,7 @@ func (p *primary) runMaintenance(now time.Time) {
 	if found && p.proposal == nil {
 		p.proposeChange(change)
 	}
+	p.sendDrainBlockers(now)
 	p.loadProducers()
 }
 
@@ -54,12 +55,4 @@ func (p *primary) hasCopiedLog(s *standby) bool {
 		return !s.hasLogGap // None of the log that it needs is known to be saved, so none is shipped to it.
 	}
 	return p.isCaughtUp(s) && s.ack.Durable != s.ack.First
-}
-
-func (p *primary) findSwitchoverChange(now time.Time) (topology.Change, bool) {
-	return p.switchover.FindChange(now, p.node.GetConfiguration(), func(process topology.Process) bool {
-		s := p.findStandby(process.Member)
-		stopsWrites := s.isFull() && p.refusal == nil
-		return s.isServing(now, process) && !s.ack.Impaired && !stopsWrites && p.checkReplication(now) == nil
-	})
 }

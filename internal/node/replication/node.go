@@ -59,6 +59,8 @@ type Options struct {
 	StripeBytes int64
 	// CreditBytes is the limit of the peers' traffic.Credit, within which a standby must flush. 0 means DefaultCreditBytes.
 	CreditBytes int64
+	// IsDraining is the state before the first SetDraining.
+	IsDraining bool
 	// DeviceID is equal for the nodes that share a disk, or empty.
 	DeviceID string
 	Logger   *slog.Logger
@@ -73,9 +75,10 @@ type Node struct {
 	peers         *authority.Peers
 	countContacts func(now time.Time) int
 	// exclusion is the argument of SetExclusion.
-	exclusion string
-	log       Log
-	logger    *slog.Logger
+	exclusion  string
+	isDraining bool
+	log        Log
+	logger     *slog.Logger
 
 	identity Identity
 	// cluster is empty until one is known. view joins it to the configuration of identity, and is nil without that.
@@ -144,6 +147,7 @@ func NewNode(options Options, now time.Time) *Node {
 		savedPointInterval: options.SavedPointInterval,
 		creditBytes:        cmp.Or(options.CreditBytes, DefaultCreditBytes),
 		deviceID:           options.DeviceID,
+		isDraining:         options.IsDraining,
 		logger:             options.Logger,
 		identity:           options.Identity,
 		saved:              options.Log.GetSaved(),

@@ -181,9 +181,10 @@ func (n *Node) isStable(now time.Time) bool {
 
 func (p *primary) isStable(now time.Time) bool {
 	return p.isIdle() && !p.hasMaintenanceChange && p.planner.IsStable() && p.selector.IsStable(now) && !p.router.HasAutomaticRelay() &&
-		!slices.ContainsFunc(p.standbys, func(s *standby) bool {
-			return !s.attached || s.member.MustLeaveCommitSet() && s.isAwaited || s.member.Retiring || s.receiveRate.bytesPerSecond > 0
-		})
+		!p.node.isDraining && !slices.ContainsFunc(p.standbys, func(s *standby) bool {
+		return !s.attached || (s.member.MustLeaveCommitSet() || s.ack.IsDraining) && s.isAwaited ||
+			s.member.Retiring || s.receiveRate.bytesPerSecond > 0
+	})
 }
 
 // startEvent precedes each event that may judge a peer's silence or leave work for a tick.
@@ -272,5 +273,6 @@ func (n *Node) observeMessage(now time.Time, link *Link, message wire.Message) {
 
 func (s *standby) isUnchangedBy(ack *wire.Ack) bool {
 	return ack.First == s.ack.First && ack.Received == s.ack.Received && ack.Durable == s.ack.Durable && ack.Impaired == s.ack.Impaired &&
-		ack.RelayAssignment == s.ack.RelayAssignment && s.node.getSpaceLevel(ack.FreeBytes) == s.node.getSpaceLevel(s.ack.FreeBytes)
+		ack.IsDraining == s.ack.IsDraining && ack.RelayAssignment == s.ack.RelayAssignment &&
+		s.node.getSpaceLevel(ack.FreeBytes) == s.node.getSpaceLevel(s.ack.FreeBytes)
 }

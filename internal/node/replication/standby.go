@@ -63,6 +63,7 @@ type standby struct {
 	catchUp          catchUpState
 	archiveReport    wire.ArchiveReport
 	sentArchiveOrder sentState[wire.ArchiveOrder]
+	sentDrainBlocker sentState[wire.DrainBlocker]
 	rejoin           history.Rejoin
 	shippingState
 	deviceID string

@@ -172,7 +172,7 @@ func (s *Status) addMember(member *topology.Member, replies replySet) {
 	var process *ProcessStatus
 	process, entry.Detail = replies.findProcess(member.Name, member.Address)
 	if process != nil && process.Node != nil {
-		entry.CertificateExpiry = process.CertificateExpiry
+		entry.CertificateExpiry, entry.Drain = process.CertificateExpiry, process.Node.Drain
 		entry.setOwnReport(process.Node)
 		own := &process.Node.Backfill
 		entry.Complete = own.IsComplete && own.PolicyWindow == s.Configuration.Policy.History && reflect.DeepEqual(own.OwnWindow, member.History)

@@ -43,6 +43,9 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 		return nil, err
 	}
 	defer unlock()
+	if request.Boot, err = c.findDrainedBoot(ctx, request.Change); err != nil {
+		return nil, err
+	}
 	// A change that needs a round of the witnesses has no time for a second attempt.
 	for defersTrims := request.Kind.IsOverride() || request.Kind == topology.KindRemoveWitness; ; defersTrims = true {
 		change := request.Change

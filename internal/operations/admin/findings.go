@@ -68,6 +68,7 @@ func diagnoseStatus(status *Status) []Finding {
 	findings = append(findings, diagnoseDatabase(status)...)
 	findings.diagnoseWitnesses(status)
 	findings.diagnoseIntents(status)
+	findings.diagnoseDrains(status)
 	findings.diagnoseMove(status)
 	findings.diagnoseReusedOffsets(status)
 	findings.diagnoseMembers(status)

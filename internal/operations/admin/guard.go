@@ -80,6 +80,9 @@ func findSwitchoverObstacle(status *Status, next *topology.View) string {
 	if target == nil {
 		return ""
 	}
+	if found := status.FindMember(target.Name); found != nil && found.Drain != nil {
+		return fmt.Sprintf("the switchover target %s is draining; restart it, or run 'epochlog drain %[1]s --cancel'", target.Name)
+	}
 	if found := status.FindMember(target.Name); found != nil && !isAvailable(status, found) {
 		return fmt.Sprintf("the switchover target %s is not available (%s)", target.Name, found.Detail)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // Overview summarizes all logs, including `default`.
@@ -35,6 +36,8 @@ type NodeSummary struct {
 	Retiring     bool   `json:"retiring"`
 	ReplicaCount int    `json:"replica_count"`
 	PrimaryCount int    `json:"primary_count"`
+	// Drain is nil unless the node is draining.
+	Drain *wire.DrainStatus `json:"drain,omitempty"`
 	// UnreadableCount is the number of its replicas that have not answered, or serve no reads.
 	UnreadableCount int `json:"unreadable_count"`
 	// HeldBytes is what the logs with a primary hold for the node. The next two are nil if it is unreachable.
@@ -211,6 +214,7 @@ func summarizeNodes(cluster *topology.View, logs []*Status) []NodeSummary {
 
 func (n *NodeSummary) addReplica(member *MemberStatus) {
 	n.ReplicaCount++
+	n.Drain = cmp.Or(n.Drain, member.Drain)
 	n.HeldBytes += getHeldBytes(member)
 	if member.Role == topology.RolePrimary {
 		n.PrimaryCount++

@@ -116,6 +116,8 @@ type MemberStatus struct {
 	ID       ids.MemberID  `json:"id"`
 	Role     topology.Role `json:"role"`
 	Retiring bool          `json:"retiring"`
+	// Drain is set, in the status of `default`, while the node leaves or has left the commit sets of all logs.
+	Drain *wire.DrainStatus `json:"drain,omitempty"`
 	// Reachable is true if the member answered the status request.
 	Reachable bool `json:"reachable"`
 	// Connected is true if the member is the primary or receives log from it.

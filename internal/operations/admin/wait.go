@@ -155,6 +155,8 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 		return newDone("epoch %d is in effect", committed.Epoch)
 	case topology.KindRequestSwitchover:
 		return assessSwitchover(status, committed)
+	case topology.KindDrainNode:
+		return assessDrain(status, change.Name, committed)
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
 		return assessWrites(status)
 	case topology.KindGrantAccess, topology.KindRevokeAccess:

@@ -49,6 +49,7 @@ var logRules = map[Kind]rule[Configuration]{
 	KindDeleteLog:         {OriginOperator, deleteLog},
 	KindTrim:              {OriginOperator, trimHistory},
 	KindRequestSwitchover: {OriginOperator, requestSwitchover},
+	KindDrainNode:         {OriginOperator, drainNode},
 	KindSetDatabase:       {OriginOperator, setDatabase},
 	KindSkipArchive:       {OriginOperator, skipArchive},
 	KindTrustOffsets:      {OriginOperator, trustOffsets},
@@ -65,6 +66,7 @@ var logRules = map[Kind]rule[Configuration]{
 	KindRecordLoss:          {OriginPrimary, recordLoss},
 	KindRecordRestoration:   {OriginPrimary, recordRestoration},
 	KindSetBaseline:         {OriginPrimary, setBaseline},
+	KindOfferSwitchover:     {OriginPrimary, requestSwitchover},
 	KindSwitchover:          {OriginPrimary, appointSuccessor},
 	KindCancelSwitchover:    {OriginPrimary, cancelSwitchover},
 
@@ -166,7 +168,7 @@ func (c *Configuration) refuseClusterChange(kind Kind) error {
 // IsClusterWide reports whether the change applies only to ids.DefaultLog, because it concerns what all logs share.
 func (c *Change) IsClusterWide() bool {
 	switch c.Kind {
-	case KindAddWitness, KindRemoveWitness, KindPromoteWitness, KindReadmitWitness, KindPauseFailover, KindRevoke,
+	case KindAddWitness, KindRemoveWitness, KindPromoteWitness, KindReadmitWitness, KindPauseFailover, KindRevoke, KindDrainNode,
 		KindRebalance, KindFinishRebalance, KindFinishDrain, KindAdoptLogs, KindAbandonEpochs, KindGrantAccess, KindRevokeAccess:
 		return true
 	default:

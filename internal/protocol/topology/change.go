@@ -41,6 +41,8 @@ const (
 	// KindRequestSwitchover asks the primary to hand over to Name, or to its
 	// first synchronous standby if Name is empty.
 	KindRequestSwitchover Kind = "request_switchover"
+	// KindDrainNode asks the process Boot of node Name to leave every commit set, or withdraws that if Value is CancelDrain.
+	KindDrainNode Kind = "drain_node"
 	// KindPauseFailover suspends failover until Until. The zero time resumes it.
 	KindPauseFailover Kind = "pause_failover"
 	// KindSetDatabase replaces the configuration's Database, which may be nil.
@@ -95,6 +97,8 @@ const (
 	KindRecordRestoration Kind = "record_restoration"
 	// KindSetBaseline makes every window owed all log that it covers, other than Absent and the absent log of Windows.
 	KindSetBaseline Kind = "set_baseline"
+	// KindOfferSwitchover is KindRequestSwitchover of the primary's own accord.
+	KindOfferSwitchover Kind = "offer_switchover"
 	// KindSwitchover starts a new term under Successor.
 	KindSwitchover Kind = "switchover"
 	// KindCancelSwitchover clears a switchover target that is not healthy.
@@ -193,6 +197,9 @@ type Change struct {
 	Until      time.Time      `json:"until,omitzero"`
 	Revocation Revocation     `json:"revocation,omitzero"`
 	Grants     []Grant        `json:"grants,omitempty"`
+
+	// Boot is set for KindDrainNode by the witness that collects the node's status.
+	Boot ids.BootID `json:"boot,omitempty"`
 
 	// IsMerged is Archive.IsSuspectedMerged.
 	IsMerged bool `json:"merged,omitempty"`

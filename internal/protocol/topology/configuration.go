@@ -122,6 +122,8 @@ type Member struct {
 	AwaitsGuard bool `json:"awaits_guard,omitempty"`
 	// IsDraining keeps a retiring member of ids.DefaultLog, and so its node, until no other log has a replica there.
 	IsDraining bool `json:"draining,omitempty"`
+	// DrainedBoot, in ids.DefaultLog, is the process that an operator has asked to leave every commit set. It means nothing to a later one.
+	DrainedBoot ids.BootID `json:"drained_boot,omitempty"`
 	// Replaces names the member that leaves once this one is active.
 	Replaces string `json:"replaces,omitempty"`
 	// HoldNodeID was the ID of its node when its hold was last dropped. It is 0 in ids.DefaultLog.

@@ -162,7 +162,12 @@ func summarizeChange(previous, current *View, change Change) string {
 		return change.Name + " needs a resync; no log is held for it"
 	case KindRejoin:
 		return change.Name + " started to join again"
-	case KindRequestSwitchover, KindCancelSwitchover:
+	case KindDrainNode:
+		if change.Value == CancelDrain {
+			return "canceled the drain of " + change.Name
+		}
+		return "started to drain " + change.Name
+	case KindRequestSwitchover, KindOfferSwitchover, KindCancelSwitchover:
 		if current.SwitchoverTarget == 0 {
 			return "canceled the switchover"
 		}

@@ -93,6 +93,8 @@ type ProbeReply struct {
 	UnfitLogs []ids.LogID `json:"unfit_logs,omitempty"`
 	// HasMoreUnfitLogs is true if UnfitLogs is incomplete. The state of every other log is then unknown.
 	HasMoreUnfitLogs bool `json:"has_more_unfit_logs,omitempty"`
+	// IsDraining is true while the host is about to stop, so that it should get no new replica or role.
+	IsDraining bool `json:"draining,omitempty"`
 	// SavedVersion and Saved are set by SavedOffsets.FillReply.
 	SavedVersion SavedVersion  `json:"saved_version,omitempty"`
 	Saved        []SavedOffset `json:"saved,omitempty"`

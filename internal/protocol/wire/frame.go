@@ -78,6 +78,7 @@ const (
 	TypeLinkClose // No body. It ends the selected link.
 	TypeHeartbeat
 	TypeLinkPart
+	TypeDrainBlocker
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

@@ -91,7 +91,7 @@ const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
 	shipFixedBytes = 1 + 15*8
-	ackFixedBytes  = 1 + 17*8
+	ackFixedBytes  = 1 + 18*8
 )
 
 // AppendFrame implements Message.
@@ -168,6 +168,8 @@ type Ack struct {
 	IsYieldingDisk bool `json:"is_yielding_disk,omitempty"`
 	// ArrivingBytes is how much has arrived of a frame that is not complete yet.
 	ArrivingBytes int64 `json:"arriving_bytes,omitempty"`
+	// IsDraining is true while the standby wants to be in no commit set.
+	IsDraining bool `json:"draining,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -178,7 +180,7 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
 		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
-		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk))
+		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk), encodeFlag(a.IsDraining))
 }
 
 func (d *LinkDecoder) parseAck(body []byte) (*Ack, error) {
@@ -199,6 +201,7 @@ func (d *LinkDecoder) parseAck(body []byte) (*Ack, error) {
 		FlushTime:       time.Duration(fields.ReadUint64()),
 		ArrivingBytes:   int64(fields.ReadUint64()),
 		IsYieldingDisk:  fields.ReadUint64() != 0,
+		IsDraining:      fields.ReadUint64() != 0,
 	}
 	return &d.ack, err
 }
@@ -253,6 +256,8 @@ func (d *LinkDecoder) decode(frameType Type, body []byte) (Message, error) {
 		return ParseJSON[ArchiveOrder](body)
 	case TypeArchiveReport:
 		return ParseJSON[ArchiveReport](body)
+	case TypeDrainBlocker:
+		return ParseJSON[DrainBlocker](body)
 	case TypeRelayOrder:
 		return ParseJSON[RelayOrder](body)
 	case TypeRelayAttach:

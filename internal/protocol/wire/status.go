@@ -54,6 +54,8 @@ type NodeStatus struct {
 	Primary *PrimaryStatus `json:"primary,omitempty"`
 	// FailedReplicas is set in the status of ids.DefaultLog, and has up to MaxFailedReplicas of the node's other logs.
 	FailedReplicas []ReplicaFailure `json:"failed_replicas,omitempty"`
+	// Drain is set there too, while the node is draining.
+	Drain *DrainStatus `json:"drain,omitempty"`
 }
 
 // MaxFailedReplicas bounds NodeStatus.FailedReplicas.

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+// drainTimeout is the default of --drain-timeout.
+const drainTimeout = 25 * time.Second
+
+// terminateProcess sends SIGTERM, and calls onExit when the process ends because of it.
+func (h *host) terminateProcess(onExit func()) {
+	p, deadline := h.process, h.sim.now+drainTimeout
+	if !h.isRunning() || p.isStopping || p.shell == nil {
+		return
+	}
+	h.sim.trace(h, "gets SIGTERM")
+	p.isStopping, p.wasDrained = true, true
+	if node := h.getShell(); node != nil {
+		p.scheduleSoon(func() { node.hostCore.BeginStop(p.readClock()) })
+	}
+	p.repeat(witness.ResignInterval, func() {
+		if p.shell.advanceStop() || h.sim.now >= deadline {
+			h.killProcess()
+			onExit()
+		}
+	})
+}
+
+func (p *hostShell) advanceStop() bool {
+	status := p.hostCore.GetDrainStatus()
+	if status == nil || !status.IsStopping || !p.hostCore.IsDrainOver() {
+		return false
+	}
+	p.sim.trace(p.host, "ends its drain: %+v", *status)
+	if status.RemainingCount == 0 {
+		p.sim.count("node stopped after its drain")
+	}
+	return true
+}
+
+func (p *hostShell) handleRefused(target *host, _ time.Time) {
+	p.hostCore.HandleRefused(target.Endpoint)
+}
+
+func (w *witnessShell) advanceStop() bool {
+	isOver, _, err := w.core.Resign(w.readClock())
+	w.exitOnError(err)
+	return isOver && !w.hasEnded
+}
+
+// injectTermination stops one process, or all of a site.
+func (s *logSimulation) injectTermination() {
+	faultTargets := []*host{s.drawServer()}
+	if s.drawChance(0.2) {
+		faultTargets = s.listSite(faultTargets[0].site)
+	}
+	for _, h := range faultTargets {
+		h.terminateProcess(func() { s.scheduleRestart(h) })
+	}
+}
+
+func (h *host) describeDrain() topology.Change {
+	h.process.wasDrained = true
+	return topology.Change{Kind: topology.KindDrainNode, Name: h.Name, Boot: h.process.boot}
+}
+
+// cancelDrains is for a removal or a move that needs the drained node.
+func (s *logSimulation) cancelDrains() {
+	if s.now < s.faultsEndAt+10*time.Second {
+		return
+	}
+	for _, member := range s.getNewest().Members {
+		if target := s.drawRunningWitness(); target != nil && s.hostsByAddress[member.Address].isRunningAs(member.DrainedBoot) {
+			s.submitChange(target, topology.Change{Kind: topology.KindDrainNode, Name: member.Name, Value: topology.CancelDrain})
+		}
+	}
+}
+
+func (s *logSimulation) drainRandomNode() {
+	if drained := s.drawNode(); s.drawChance(0.3) || drained.process == nil {
+		s.submitAnywhere(topology.Change{Kind: topology.KindDrainNode, Name: drained.Name, Value: topology.CancelDrain})
+	} else {
+		s.submitAnywhere(drained.describeDrain())
+	}
+}
+
+// checkOffer requires a cause for each switchover that no operator has requested.
+func (s *logSimulation) checkOffer(previous *topology.View, change topology.Change) {
+	if change.Kind == topology.KindOfferSwitchover && !s.findOpening(previous.Primary()).wasDrained {
+		s.fail(checkFailover, "the primary offered a switchover in epoch %d, and nobody had drained it", previous.Epoch)
+	}
+}
