@@ -4,7 +4,7 @@
 It starts the topology `estate` under TMPDIR. The defaults need about 32 idle cores; --logs scales the load and the count of active logs.
 Exits with 1 if a target is missed. A record that does not read back, or a failed append, ends the run with an error.
 
-Usage: estate.py [--logs 3000] BINARY
+Usage: estate.py [--logs 3000] [--steps cold-start,kill] BINARY
 """
 
 import argparse
@@ -21,6 +21,7 @@ from typing import Any
 
 from commands import CommandRunner
 
+MAX_LOG_COUNT = 10_000
 FULL_LOG_COUNT, FULL_RATE, ACTIVE_SHARE, LOG_SKEW = 3000, 200_000, 0.4, 1.2
 MAX_PAUSE_MS, MAX_FAILOVER_MS, FAILURE_TIMEOUT_MS = 200, 500, 2000
 IDLE_SECONDS, SETTLE_SECONDS, FAULT_DELAY_SECONDS, DRAIN_TIMEOUT_SECONDS = 5, 10, 3, 25
@@ -36,6 +37,11 @@ class Usage:
 
 class Estate(CommandRunner):
     miss_count = 0
+    empty_usage: dict[str, Usage]
+
+    def scale_limit(self, limit: float) -> float:
+        """Let a cost grow with the count of logs beyond FULL_LOG_COUNT, and no faster."""
+        return limit * max(1, self.arguments.logs / FULL_LOG_COUNT)
 
     def report_figure(self, description: str, actual: float, limit: float, unit: str) -> None:
         self.miss_count += actual > limit
@@ -101,12 +107,29 @@ class Estate(CommandRunner):
         return report, {f"bench-{index + 1}": wait for index, wait in enumerate(report["logs"]["longest_waits_ms"])}
 
 
+def format_names(prefix: str, count: int) -> str:
+    return " ".join(f"{prefix}-{index + 1}" for index in range(count))
+
+
+def measure_creation(estate: Estate) -> None:
+    log_count = estate.arguments.logs
+    creation = f"log create --yes --wait --set segment_bytes=1MiB --set history_bytes=2MiB {format_names('bench', log_count)}"
+    estate.report_figure(f"create {log_count} logs", estate.measure_seconds(creation), estate.scale_limit(10), "s")
+
+
+def measure_refusal(estate: Estate) -> None:
+    log_count = len(estate.list_logs())
+    started_at = time.monotonic()
+    _, errors = estate.spawn(f"log create --yes {format_names('excess', MAX_LOG_COUNT - estate.arguments.logs + 1)}").communicate()
+    elapsed_seconds = time.monotonic() - started_at
+    if f"at most {MAX_LOG_COUNT} logs".encode() not in errors:
+        raise RuntimeError(f"a creation beyond the limit printed {errors.decode()[-500:]!r}, expected a refusal")
+    estate.report_figure("refusal of one log too many", elapsed_seconds, 2, "s")
+    estate.report_figure("logs that it created", len(estate.list_logs()) - log_count, 0, "logs")
+
+
 def measure_idle_logs(estate: Estate) -> None:
-    time.sleep(SETTLE_SECONDS)
-    empty = estate.read_usage()
-    names = " ".join(f"bench-{index + 1}" for index in range(estate.arguments.logs))
-    creation = f"log create --yes --wait --set segment_bytes=1MiB --set history_bytes=2MiB {names}"
-    estate.report_figure(f"create {estate.arguments.logs} logs", estate.measure_seconds(creation), 10, "s")
+    empty = estate.empty_usage
     replica_count = sum(len(log["replicas"]) for name, log in estate.list_logs().items() if name != "default")
     time.sleep(SETTLE_SECONDS)
     started_at, before = time.monotonic(), estate.read_usage()
@@ -118,10 +141,14 @@ def measure_idle_logs(estate: Estate) -> None:
     estate.report_figure("memory of an idle replica", memory_kib / replica_count, 100, "KiB")
     estate.report_figure("disk of an idle replica", sum(node.disk_kib for node in after.values()) / replica_count, 64, "KiB")
     estate.report_figure("open files of idle replicas", sum(node.file_count for node in after.values()), 0, "files")
+
+
+def measure_status(estate: Estate) -> None:
+    time.sleep(FAULT_DELAY_SECONDS)
     for command in ["status", "check", "log list"]:
         started_at = time.monotonic()
         estate.spawn(command).communicate()  # A warning is an exit status of `check`.
-        estate.report_figure(f"`{command}`", (time.monotonic() - started_at) * 1000, 500, "ms")
+        estate.report_figure(f"`{command}`", (time.monotonic() - started_at) * 1000, estate.scale_limit(500), "ms")
 
 
 def measure_cold_start(estate: Estate) -> None:
@@ -133,7 +160,8 @@ def measure_cold_start(estate: Estate) -> None:
         logs = json.loads(output)["logs"] if output else []
         if len(logs) > estate.arguments.logs and all(log["writable"] for log in logs):
             break
-    estate.report_figure("every log is writable after a cold start", time.monotonic() - started_at, 5, "s")
+        time.sleep(0.2)  # Each list costs every process.
+    estate.report_figure("every log is writable after a cold start", time.monotonic() - started_at, estate.scale_limit(5), "s")
 
 
 def measure_steady_load(estate: Estate) -> None:
@@ -194,19 +222,34 @@ def measure_rolling_restart(estate: Estate) -> None:
     estate.report_figure("longest stop", max(stop_seconds), DRAIN_TIMEOUT_SECONDS, "s")
 
 
+STEPS: dict[str, Callable[[Estate], None]] = {
+    "idle": measure_idle_logs,
+    "status": measure_status,
+    "refusal": measure_refusal,
+    "cold-start": measure_cold_start,
+    "load": measure_steady_load,
+    "kill": lambda estate: measure_node_fault(estate, "kill", "start", MAX_FAILOVER_MS),
+    "freeze": lambda estate: measure_node_fault(estate, "pause", "resume", FAILURE_TIMEOUT_MS + MAX_FAILOVER_MS),
+    "rolling-restart": measure_rolling_restart,
+    "replacement": measure_replacement,
+    "site-kill": lambda estate: measure_site_loss(estate, "main", "kill", "start"),
+    "site-freeze": lambda estate: measure_site_loss(estate, "east", "pause", "resume"),
+}
+
+
+def parse_steps(text: str) -> list[str]:
+    steps = text.split(",")
+    if unknown := set(steps) - STEPS.keys():
+        raise argparse.ArgumentTypeError(f"{', '.join(sorted(unknown))} is not one of {', '.join(STEPS)}")
+    return steps
+
+
 def measure_estate(estate: Estate) -> None:
     estate.run(f"policy set failure_timeout {FAILURE_TIMEOUT_MS}ms --yes")
-    for measure in [
-        measure_idle_logs,
-        measure_cold_start,
-        measure_steady_load,
-        lambda estate: measure_node_fault(estate, "kill", "start", MAX_FAILOVER_MS),
-        lambda estate: measure_node_fault(estate, "pause", "resume", FAILURE_TIMEOUT_MS + MAX_FAILOVER_MS),
-        measure_rolling_restart,
-        measure_replacement,
-        lambda estate: measure_site_loss(estate, "main", "kill", "start"),
-        lambda estate: measure_site_loss(estate, "east", "pause", "resume"),
-    ]:
+    if "idle" in estate.arguments.steps:
+        time.sleep(SETTLE_SECONDS)
+        estate.empty_usage = estate.read_usage()
+    for measure in [measure_creation, *(STEPS[step] for step in estate.arguments.steps)]:
         estate.wait_until_healthy()
         measure(estate)
 
@@ -216,6 +259,7 @@ def main() -> None:
     parser.add_argument("--logs", type=int, default=FULL_LOG_COUNT)
     parser.add_argument("--rate", type=int, help=f"records of 1 KiB each second (default: {FULL_RATE} for {FULL_LOG_COUNT} logs)")
     parser.add_argument("--duration", type=int, default=20, help="seconds of each load")
+    parser.add_argument("--steps", type=parse_steps, default=list(STEPS), help=f"after the creation (default: {','.join(STEPS)})")
     parser.add_argument("binary", type=os.path.abspath)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
