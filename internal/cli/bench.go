@@ -123,7 +123,7 @@ func runBench(command *cobra.Command, options bench.Options, clientCount, logCou
 		if err := createBenchLogs(command, logCount, options.Timeout); err != nil {
 			return err
 		}
-		clientCount, loaded = cmp.Or(clientCount, min(options.Connections, defaultLogsClientCount)), target.ForLogs(options)
+		clientCount, loaded = cmp.Or(clientCount, min(options.Connections, bench.DefaultLogsClientCount)), target.ForLogs(options)
 	}
 	if clientCount > 0 {
 		target.ShareClients(options.Connections, clientCount)

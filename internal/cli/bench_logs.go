@@ -15,9 +15,6 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// defaultLogsClientCount spreads the handles of a run with --logs over a few connections to each node.
-const defaultLogsClientCount = 8
-
 // completeLogOptions checks the flags that concern --logs, and applies their defaults.
 func completeLogOptions(command *cobra.Command, options *bench.Options, logCount int) error {
 	isChanged := command.Flags().Changed

@@ -12,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/bench"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/experiment"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -26,25 +27,42 @@ type demoResult struct {
 func newDemoCommand() *cobra.Command {
 	var result demoResult
 	var directory string
+	var isEstate bool
+	var logCount int
 	phase := 5 * time.Second
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Replace a standby and kill the primary under load, in a temporary cluster",
 		Long: "Start 14 processes in three sites, offer 40,000 records/s of 1 KiB from 3,000 connections, retire one\n" +
 			"async standby and add another, kill the primary, read everything back, and clean up.\n" +
-			"On a small machine the load is scaled down. The exit status is 1 if a promise was broken.",
+			"On a small machine the load is scaled down. The exit status is 1 if a promise was broken.\n\n" +
+			"With --estate, start 17 processes, create 3,000 logs, write to 1,200 of them, replace one node and\n" +
+			"kill another. A machine with fewer than 30 cores gets 100 logs for each core.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if result.Rate < 0 || result.Connections < 0 {
+			directory := cmp.Or(directory, devcluster.GetDiskTemporaryDirectory())
+			switch hasLogCount := command.Flags().Changed("logs"); {
+			case result.Rate < 0 || result.Connections < 0:
 				return newUsageError("--rate and --connections must be positive")
+			case hasLogCount && !isEstate:
+				return newUsageError("--logs needs --estate")
+			case hasLogCount && (logCount < 1 || logCount >= topology.MaxLogCount):
+				return newUsageError("--logs is %d, expected 1 to %d", logCount, topology.MaxLogCount-1)
+			case isEstate && result.Connections > 0:
+				return newUsageError("--estate has one writer for each active log; omit --connections")
+			case isEstate:
+				return runEstateDemo(command, directory, phase, &estateDemoResult{Logs: logCount, Rate: result.Rate})
+			default:
+				return runDemo(command, directory, phase, &result)
 			}
-			return runDemo(command, cmp.Or(directory, devcluster.GetDiskTemporaryDirectory()), phase, &result)
 		},
 	}
 	addTemporaryDirectoryFlag(command, &directory)
 	command.Flags().IntVar(&result.Rate, "rate", 0, "records per second (default 40000, or what this machine can carry)")
 	command.Flags().IntVar(&result.Connections, "connections", 0, "number of connections (default 3000, scaled like the rate)")
 	command.Flags().Var((*units.Duration)(&phase), "phase", "time to let pass after each event")
+	command.Flags().BoolVar(&isEstate, "estate", false, "show thousands of logs on twelve nodes instead")
+	command.Flags().IntVar(&logCount, "logs", 0, "number of logs for --estate (default 3000, or what this machine can carry)")
 	addJSONFlag(command)
 	return command
 }
@@ -81,10 +99,6 @@ func runDemo(command *cobra.Command, directory string, phase time.Duration, resu
 }
 
 func (r *demoResult) writeText(output io.Writer) {
-	verdict := "PASS: no record lost, duplicated or refused; no failover and no pause over 200 ms from the standby changes"
-	if !r.Passed {
-		verdict = "FAIL: every record is intact, but a standby change paused writes for over 200 ms"
-	}
 	writeTable(output, [][]string{
 		{"Load", fmt.Sprintf("%.0f records/s of 1 KiB from %d connections, with TLS", r.Changes.RecordsPerSecond, r.Connections)},
 		{"Latency", formatLatency(r.Changes.Latency) + ", through both standby changes"},
@@ -92,8 +106,15 @@ func (r *demoResult) writeText(output io.Writer) {
 		{"Failover", fmt.Sprintf("%.0f ms, the longest wait of any append, from %s to %s", r.FailoverMs, r.OldPrimary, r.NewPrimary)},
 		{"Records", fmt.Sprintf("%d saved and read back intact; %d replicas are identical", r.Changes.Saved+r.Failover.Saved, r.IdenticalReplicas)},
 		{"Memory", units.FormatBytes(r.PrimaryPeakBytes) + " at the primary's peak"},
-		{"Verdict", verdict},
+		{"Verdict", formatDemoVerdict(r.Passed)},
 	})
+}
+
+func formatDemoVerdict(hasPassed bool) string {
+	if hasPassed {
+		return "PASS: no record lost, duplicated or refused; no failover and no pause over 200 ms from the standby changes"
+	}
+	return "FAIL: every record is intact, but a standby change paused writes for over 200 ms"
 }
 
 func formatLatency(latency bench.Latency) string {

@@ -42,6 +42,22 @@ func TestDemoSavesEveryRecordAndCleansUp(t *testing.T) {
 	expectEmptyDirectory(t, directory)
 }
 
+func TestEstateDemoSavesEveryRecordAndCleansUp(t *testing.T) {
+	if !*fullLoad {
+		t.Skip("it starts 18 processes; set -full-load to run it")
+	}
+	directory := t.TempDir()
+	result := clustertest.RunBinary(t, directory, "", strings.Fields("demo --estate --json --directory .")...)
+	if result.Status != 0 {
+		t.Fatal(result)
+	}
+	report := decodeJSON[experiment.EstateReport](t, result.Stdout)
+	if !report.Changes.Verified || !report.Failover.Verified || report.MovedReplicas < 2 || report.FailedOverLogs == 0 {
+		t.Fatalf("expected verified records, moved replicas and a failover, but: %v", result)
+	}
+	expectEmptyDirectory(t, directory)
+}
+
 func TestFaultsRunChecksEveryPromise(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)

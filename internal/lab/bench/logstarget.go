@@ -9,6 +9,9 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
+// DefaultLogsClientCount spreads the handles of a run with many logs over a few connections to each node.
+const DefaultLogsClientCount = 8
+
 // GetLogName returns the name of the log with the given index.
 func GetLogName(logIndex int) string { return fmt.Sprint("bench-", logIndex+1) }
 

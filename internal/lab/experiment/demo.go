@@ -74,9 +74,11 @@ func (e *Experiment) RunDemo(ctx context.Context, phase time.Duration) (*DemoRep
 
 // CheckPauses returns an error if a standby change delayed an append for longer
 // than promised.
-func (r *DemoReport) CheckPauses() error {
-	if pause := max(r.RetirePauseMs, r.AddPauseMs); pause > float64(faults.PromisedMaxPause.Milliseconds()) {
-		return fmt.Errorf("an append waited %.0f ms during a standby change, and the promise is %v", pause, faults.PromisedMaxPause)
+func (r *DemoReport) CheckPauses() error { return checkChangePause(max(r.RetirePauseMs, r.AddPauseMs)) }
+
+func checkChangePause(pauseMs float64) error {
+	if pauseMs > float64(faults.PromisedMaxPause.Milliseconds()) {
+		return fmt.Errorf("an append waited %.0f ms during a standby change, and the promise is %v", pauseMs, faults.PromisedMaxPause)
 	}
 	return nil
 }

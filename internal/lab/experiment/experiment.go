@@ -54,6 +54,11 @@ func (e *Experiment) RunUnderLoad(ctx context.Context, run func(context.Context)
 		return nil, err
 	}
 	defer target.Close()
+	var loaded bench.Target = target
+	if e.Load.ActiveLogs > 0 {
+		target.ShareClients(e.Load.Connections, min(e.Load.Connections, bench.DefaultLogsClientCount))
+		loaded = target.ForLogs(e.Load)
+	}
 
 	loading, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
@@ -74,7 +79,7 @@ func (e *Experiment) RunUnderLoad(ctx context.Context, run func(context.Context)
 			}
 		})
 	}
-	report, err := bench.Run(loading, load, target)
+	report, err := bench.Run(loading, load, loaded)
 	stopLoad()
 	runner.Wait()
 	if err = errors.Join(err, runErr); err != nil {
