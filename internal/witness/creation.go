@@ -39,7 +39,7 @@ func (c *Core) decideCreation(pending *submission) {
 		c.finishRepeatedCreation(pending, existing)
 		return
 	}
-	if len(c.replica.Logs)+group.plannedCount >= topology.MaxLogCount {
+	if len(c.replica.Logs)+group.plannedCount+pending.request.PlannedLogCount >= topology.MaxLogCount {
 		pending.finish(Result{}, topology.Refuse("a cluster holds at most %d logs besides `default`; delete one first", topology.MaxLogCount-1))
 		return
 	}

@@ -167,6 +167,9 @@ func TestCreationBeyondTheLimitIsRefused(t *testing.T) {
 	s := c.getLeaderState()
 	s.fillCatalog(s.names["template"], topology.MaxLogCount-1)
 	s.takeChanges() // The hosts need not hear of these.
+	laterPart := newCreation("last")
+	laterPart.DryRun, laterPart.PlannedLogCount = true, 1
+	requireRefusal(t, c.submitRequests("w1", laterPart)[0].Err, "at most 10000 logs")
 	outcomes := c.submitRequests("w1", newCreation("last"), newCreation("beyond"))
 	require.NoError(t, outcomes[0].Err)
 	requireRefusal(t, outcomes[1].Err, "at most 10000 logs")

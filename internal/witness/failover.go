@@ -33,8 +33,9 @@ type blocker struct {
 
 // suspect is a log whose primary some witness finds unreachable.
 type suspect struct {
-	term        ids.Term
-	suspectedAt time.Time
+	term ids.Term
+	// since is the first suspicion of term, and suspectedAt the latest.
+	since, suspectedAt time.Time
 	// suspectedBy holds the same for each witness.
 	suspectedBy map[string]time.Time
 	// round is nil while the log waits for its turn. triedAt is when its last turn in these epochs began, or zero.
@@ -67,7 +68,7 @@ func (c *Core) suspectPrimary(monitor *primaryMonitor, witnessName string) {
 	leading := c.leadership
 	suspected := leading.suspects[monitor.log]
 	if suspected == nil {
-		suspected = &suspect{term: monitor.term, suspectedBy: map[string]time.Time{}}
+		suspected = &suspect{term: monitor.term, since: c.now, suspectedBy: map[string]time.Time{}}
 		leading.suspects[monitor.log] = suspected
 	}
 	isNew := c.hasElapsed(suspected.suspectedBy[witnessName], suspicionTimeout)
@@ -100,7 +101,7 @@ func (c *Core) endRound(log ids.LogID) {
 	if current := c.replica.findConfiguration(log); current == nil || current.Term != suspected.term {
 		delete(c.leadership.suspects, log)
 	} else {
-		*suspected = suspect{term: suspected.term, suspectedAt: suspected.suspectedAt, suspectedBy: suspected.suspectedBy}
+		*suspected = suspect{term: suspected.term, since: suspected.since, suspectedAt: suspected.suspectedAt, suspectedBy: suspected.suspectedBy}
 	}
 }
 
@@ -111,7 +112,7 @@ func (c *Core) markRoundChanged(log ids.LogID) {
 }
 
 // mustYieldToRound gives each epoch's round a head start on operators. Their changes end the round, so a stream
-// of them could put off a failover forever. A change of the cluster ends the rounds of all logs.
+// of them could put off a failover forever. A change of the cluster ends the rounds of all logs, and voids their queued appointments.
 func (c *Core) mustYieldToRound(change topology.Change) bool {
 	if change.Kind.GetOrigin() != topology.OriginOperator || change.Kind.IsOverride() {
 		return false
@@ -122,16 +123,24 @@ func (c *Core) mustYieldToRound(change topology.Change) bool {
 		}
 		return !c.isRoundComplete(suspected.round)
 	}
-	if change.IsClusterWide() {
+	if mayChangeCluster(change) {
 		for _, suspected := range c.leadership.suspects {
-			if suspected.round != nil && !c.hasElapsed(suspected.round.firstSince, roundTimeout) && isUndecided(suspected) &&
-				len(c.leadership.suspects) <= maxRounds {
+			active := suspected.round
+			// The logs beyond maxRounds take turns, of which one is always recent.
+			isRecent := !c.hasElapsed(suspected.since, roundLifetime) ||
+				active != nil && !c.hasElapsed(active.firstSince, roundTimeout) && len(c.leadership.suspects) <= maxRounds
+			if isRecent && (isUndecided(suspected) || active != nil && c.isAppointmentQueued(active)) {
 				return true
 			}
 		}
 	}
 	suspected := c.leadership.suspects[change.Log]
 	return suspected != nil && !c.isHalted(change.Log) && isUndecided(suspected)
+}
+
+func mayChangeCluster(change topology.Change) bool {
+	nodeKinds := []topology.Kind{topology.KindAddStandby, topology.KindRemoveStandby, topology.KindResyncStandby, topology.KindSetMember}
+	return change.IsClusterWide() || change.Log == ids.DefaultLog && slices.Contains(nodeKinds, change.Kind)
 }
 
 func (c *Core) tickFailover() {

@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +62,30 @@ func TestAllLogsOfAKilledHostFailOverInAFewEntries(t *testing.T) {
 	if entryCount := c.getLeaderState().index - index; entryCount > 30 {
 		t.Errorf("%d appointments and the swaps of 600 logs took %d entries", len(led), entryCount)
 	}
+}
+
+func TestChangesOfTheNodesDelayNoMassFailover(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithCreatedLogs(t, 30)
+	terms, led := c.listTerms(), c.listLogsLedBy("main-2")
+	doneCount := 0
+	var submitChange func()
+	submitChange = func() {
+		change := topology.Change{Kind: topology.KindSetMember, Name: "west-1", Key: "sync_eligible", Value: fmt.Sprint(doneCount%2 == 1)}
+		c.startRequest(c.findLeader(), Request{Change: change}, func(_ Result, err error) {
+			require.NoError(t, err)
+			if doneCount++; doneCount < 500 {
+				c.schedule(0, submitChange)
+			}
+		})
+	}
+	submitChange()
+	c.hosts["main-3"].frozen = true // A round takes successorTimeout to pass over this successor.
+	c.killHost("main-2")
+	c.waitUntil("the logs have new terms", 300*time.Millisecond, func() bool {
+		return !slices.ContainsFunc(led, func(log ids.LogID) bool { return c.getLeaderState().findConfiguration(log).Term == terms[log] })
+	})
+	c.waitUntil("the changes are committed", 10*time.Second, func() bool { return doneCount == 500 })
 }
 
 func TestLogsOfAFrozenHostFailOverAfterTheTimeout(t *testing.T) {

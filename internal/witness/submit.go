@@ -37,6 +37,8 @@ type Request struct {
 	DryRun  bool   `json:"dry_run,omitempty"`
 	// DefersTrims, in a dry run, keeps trims from ending its epoch before the caller has submitted the change.
 	DefersTrims bool `json:"defers_trims,omitempty"`
+	// PlannedLogCount, in a creation, counts against topology.MaxLogCount: the caller's earlier dry runs have planned that many logs.
+	PlannedLogCount int `json:"planned_log_count,omitempty"`
 }
 
 // Result is the effect that a request had or, for a dry run, would have.

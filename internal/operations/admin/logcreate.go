@@ -27,6 +27,8 @@ type CreateLogsRequest struct {
 	Request  ids.RequestID     `json:"request_id,omitempty"`
 	Reason   string            `json:"reason,omitempty"`
 	DryRun   bool              `json:"dry_run,omitempty"`
+	// PlannedCount is the number of new logs in the earlier parts of a dry run. They count against the limit on logs.
+	PlannedCount uint16 `json:"planned_count,omitempty"`
 }
 
 // CreateLogsResponse has one entry for each name of the request, in its order.
@@ -93,17 +95,19 @@ func ExecuteCreation(ctx context.Context, committer Committer, request CreateLog
 	if err != nil {
 		return nil, err
 	}
-	response, err := submitCreations(ctx, committer, changes, true)
+	response, err := submitCreations(ctx, committer, changes, witness.Request{DryRun: true, PlannedLogCount: int(request.PlannedCount)})
 	if err != nil || request.DryRun {
 		return response, err
 	}
-	return submitCreations(ctx, committer, changes, false)
+	return submitCreations(ctx, committer, changes, witness.Request{})
 }
 
-func submitCreations(ctx context.Context, committer Committer, changes []topology.Change, isDryRun bool) (*CreateLogsResponse, error) {
-	requests := make([]witness.Request, len(changes))
+// submitCreations submits a copy of template for each of changes.
+func submitCreations(ctx context.Context, committer Committer, changes []topology.Change, template witness.Request,
+) (*CreateLogsResponse, error) {
+	requests, isDryRun := slices.Repeat([]witness.Request{template}, len(changes)), template.DryRun
 	for index, change := range changes {
-		requests[index] = witness.Request{Change: change, DryRun: isDryRun}
+		requests[index].Change = change
 	}
 	response := &CreateLogsResponse{DryRun: isDryRun}
 	var firstErr error
@@ -157,6 +161,11 @@ func (c *Client) CreateLogs(ctx context.Context, request CreateLogsRequest) (*Cr
 			return nil, err
 		}
 		response.Logs = append(response.Logs, result.Logs...)
+		for _, planned := range result.Logs {
+			if request.DryRun && !planned.AlreadyDone {
+				request.PlannedCount++
+			}
+		}
 	}
 	return response, nil
 }

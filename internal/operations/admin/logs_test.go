@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"encoding/json"
 	"net/http"
 	"strconv"
 	"testing"
@@ -71,6 +72,33 @@ func TestListOfLogsTrustsOnlyThePrimaryOfTheNewestTermOfEachID(t *testing.T) {
 		require.Equal(t, "record", list.Logs[index].LogRecord, expected)
 		require.Equal(t, "whether "+expected.Name+" is writable", list.Logs[index].Writable, false)
 	}
+}
+
+func TestCreationBeyondTheLimitCreatesNoPart(t *testing.T) {
+	const freeCount = MaxNamesPerCreation + 1
+	cluster := newFakeCluster(t)
+	for _, process := range cluster.processes {
+		process.serve = func(request *http.Request) (int, any, error) {
+			if request.URL.Path != PathLogs {
+				status := process.ProcessStatus
+				status.Configuration = cluster.configuration
+				return http.StatusOK, status, nil
+			}
+			var part CreateLogsRequest
+			err := json.NewDecoder(request.Body).Decode(&part)
+			require.Equal(t, "dry_run", part.DryRun, true)
+			if int(part.PlannedCount)+len(part.Names) > freeCount {
+				return http.StatusConflict, ResponseError{Code: "refused", Message: "too many logs"}, err
+			}
+			return http.StatusOK, CreateLogsResponse{DryRun: true, Logs: make([]LogCreation, len(part.Names))}, err
+		}
+	}
+	var request CreateLogsRequest
+	for index := range freeCount + 1 {
+		request.Names = append(request.Names, "log-"+strconv.Itoa(index))
+	}
+	_, err := cluster.newClient().CreateLogs(t.Context(), request)
+	require.ErrorContains(t, err, "too many logs")
 }
 
 func TestAdditionWaitsForALogBeforeTheWitnessesReachTheNode(t *testing.T) {
