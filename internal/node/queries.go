@@ -5,11 +5,16 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/clock"
+	"github.com/epochlog/epochlog/internal/node/quiescence"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
+	"github.com/epochlog/epochlog/internal/wait"
 )
+
+// maxHeartbeatWait is the silence after which a synchronous standby wakes its log anyway.
+const maxHeartbeatWait = 10 * quiescence.Interval
 
 // boundsCaller is the replication.Caller of a query for the bounds. handleBounds must not block.
 type boundsCaller interface {
@@ -37,6 +42,25 @@ func (r *Replica) GetBounds(ctx context.Context) (wire.Bounds, error) {
 	case <-ctx.Done():
 		return wire.Bounds{}, ctx.Err()
 	}
+}
+
+// GetBoundsWithoutWaking is GetBounds for a caller that can wait for the next shared heartbeat of a quiescent log.
+// It wakes the log only if that is not answered within maxHeartbeatWait.
+func (r *Replica) GetBoundsWithoutWaking(ctx context.Context) (wire.Bounds, error) {
+	for requestedAt := clock.Now(); clock.Now().Sub(requestedAt) < maxHeartbeatWait; {
+		var bounds *wire.Bounds
+		isQuiescent := queryReplica(r, func(now time.Time) bool {
+			bounds = r.core.FindQuiescentBounds(now, requestedAt)
+			return r.core.IsQuiescent()
+		})
+		if bounds != nil {
+			return *bounds, nil
+		}
+		if !isQuiescent || wait.Sleep(ctx, quiescence.Interval/2) != nil {
+			break
+		}
+	}
+	return r.GetBounds(ctx)
 }
 
 // GetStatus describes the node to an operator.

@@ -31,6 +31,18 @@ func TestIdleLogsStayFreshWithoutTicksAndWakeForAppends(t *testing.T) {
 			})
 		}
 	}
+	for _, n := range nodes {
+		for _, r := range n.ListReplicas() {
+			require.WaitUntil(t, testTimeout, "a primary confirms its bounds and stays idle", func() bool {
+				if !r.GetLocation().IsPrimary {
+					return true
+				}
+				wasIdle := r.isIdle()
+				bounds, err := r.GetBoundsWithoutWaking(t.Context())
+				return wasIdle && err == nil && bounds.SavedOffset == r.GetStatus().Report.Saved.Offset && r.isIdle()
+			})
+		}
+	}
 	appendToEach(logs, 3, nodes...)
 	for _, n := range nodes {
 		n.requireLogs(logs)

@@ -175,6 +175,29 @@ func TestSharedHeartbeatConfirmsNoDeposedTerm(t *testing.T) {
 	})
 }
 
+func TestQuiescentBoundsNeedALaterHeartbeatAndWakeNothing(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		lab := c.startIdleLogs()
+		primary := lab.getNode(lab.n1)
+		findBounds := func(requestedAt time.Time) *wire.Bounds { return primary.core.FindQuiescentBounds(primary.readClock(), requestedAt) }
+		requestedAt, query := primary.readClock(), primary.startOffsetQuery()
+		c.require(findBounds(requestedAt) == nil, "an earlier heartbeat has confirmed the term")
+		c.runFor(maxIdleStaleness)
+		bounds := findBounds(requestedAt)
+		c.require(bounds != nil, "no heartbeat has confirmed the term")
+		primary.checkOffsetAnswer(query, "a query of a quiescent log", bounds.SavedOffset)
+		c.require(primary.core.IsQuiescent() && primary.core.GetTickInterval() >= 10*time.Second, "the query has woken the primary")
+
+		heal := c.partitionHosts([]*host{lab.n1}, []*host{lab.sync2})
+		requestedAt = primary.readClock()
+		for end := c.now + time.Second; c.now < end; c.runFor(10 * time.Millisecond) {
+			c.require(findBounds(requestedAt) == nil || !lab.getNewest().IsInCommitSet(lab.getNewest().FindMemberByName(lab.sync2.Name).ID),
+				"the term was confirmed without %s", lab.sync2.Name)
+		}
+		heal()
+	})
+}
+
 // A standby misses the Ships that follow an append, and goes on getting the heartbeats of another log.
 func TestSharedHeartbeatHidesNoLag(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {

@@ -46,7 +46,7 @@ func (a *hostAPI) describeLogs(ctx context.Context, request logsRequest, report 
 			status := node.GetStatus()
 			if request.needsDetail(node.GetLogID()) && status.Primary != nil {
 				confirmations.Go(func() {
-					bounds := confirmTerm(ctx, node, &status, bulkConfirmationTimeout)
+					bounds := confirmTerm(ctx, node, node.GetBoundsWithoutWaking, &status, bulkConfirmationTimeout)
 					report.Logs[index] = describeReplica(request, node, status, bounds)
 				})
 			} else {

@@ -50,17 +50,19 @@ func (a *hostAPI) describeSelf(ctx context.Context, selector logSelector, status
 		return
 	}
 	status.Node, status.Receivers = new(node.GetStatus()), node.ListReceivers()
-	status.Bounds = confirmTerm(ctx, node, status.Node, confirmationTimeout)
+	status.Bounds = confirmTerm(ctx, node, node.GetBounds, status.Node, confirmationTimeout)
 }
 
 // confirmTerm returns nil unless node leads its term. It updates status, since node may be deposed while it waits.
-func confirmTerm(ctx context.Context, node Node, status *wire.NodeStatus, timeout time.Duration) *wire.Bounds {
+func confirmTerm(ctx context.Context, node Node, getBounds func(context.Context) (wire.Bounds, error),
+	status *wire.NodeStatus, timeout time.Duration,
+) *wire.Bounds {
 	if status.Primary == nil || !status.Primary.SavedKnown {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	bounds, err := node.GetBounds(ctx)
+	bounds, err := getBounds(ctx)
 	*status = node.GetStatus()
 	if err != nil {
 		return nil

@@ -88,6 +88,10 @@ func (n *fakeNode) RunRead(ctx context.Context, _ *pki.Identity, read func(conte
 
 func (n *fakeNode) GetConfiguration() *topology.View { return nil }
 
+func (n *fakeNode) GetBoundsWithoutWaking(ctx context.Context) (wire.Bounds, error) {
+	return n.onGetBounds(ctx)
+}
+
 func (n *fakeNode) GetBounds(ctx context.Context) (wire.Bounds, error) { return n.onGetBounds(ctx) }
 func (n *fakeNode) ListReceivers() []wire.ReceiverStatus               { return nil }
 func (n *fakeNode) GetStatus() wire.NodeStatus                         { return n.status }

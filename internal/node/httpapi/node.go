@@ -27,6 +27,7 @@ type Node interface {
 	Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error
 	RunRead(ctx context.Context, peer *pki.Identity, read func(context.Context) error) error
 	GetBounds(context.Context) (wire.Bounds, error)
+	GetBoundsWithoutWaking(context.Context) (wire.Bounds, error)
 	GetLocation() wire.Location
 	GetStatus() wire.NodeStatus
 	ListReceivers() []wire.ReceiverStatus

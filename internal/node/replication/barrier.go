@@ -11,8 +11,7 @@ import (
 // exactly one BoundsResult.
 func (n *Node) ConfirmBounds(now time.Time, caller Caller) {
 	answer := func(refusal *wire.Error) {
-		bounds := wire.Bounds{FirstOffset: n.getReadableFirst(), SavedOffset: n.saved.Offset}
-		n.ready.Bounds = append(n.ready.Bounds, BoundsResult{caller, bounds, refusal})
+		n.ready.Bounds = append(n.ready.Bounds, BoundsResult{caller, n.getBounds(), refusal})
 	}
 	if n.primary == nil {
 		answer(n.newNotPrimaryError())
@@ -20,6 +19,22 @@ func (n *Node) ConfirmBounds(now time.Time, caller Caller) {
 		n.Wake(now)
 		n.primary.addBarrier(now, 0, answer)
 	}
+}
+
+// FindQuiescentBounds returns what ConfirmBounds at requestedAt would answer, without waking the log.
+// It returns nil unless the node is a quiescent primary whose term a shared heartbeat has confirmed since then.
+func (n *Node) FindQuiescentBounds(now, requestedAt time.Time) *wire.Bounds {
+	if n.primary == nil || n.period == nil {
+		return nil
+	}
+	if n.observeHeartbeats(now); n.primary.barriers.GetConfirmedTime().Before(requestedAt) {
+		return nil
+	}
+	return new(n.getBounds())
+}
+
+func (n *Node) getBounds() wire.Bounds {
+	return wire.Bounds{FirstOffset: n.getReadableFirst(), SavedOffset: n.saved.Offset}
 }
 
 // refuseWhenConfirmed sends a refusal that reveals the end of the log, once
