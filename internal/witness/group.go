@@ -239,7 +239,7 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	c.group.entryBytes += len(entry.GetData())
+	c.group.entryBytes += applied.jsonBytes
 	if next := applied.Batch.findTransition(ids.DefaultLog); next != nil {
 		current := c.getConfiguration()
 		c.applyRaftChanges(diffWitnesses(&previous.Cluster, &current.Cluster)...) // Those of pendingVoters have no second effect.

@@ -59,7 +59,11 @@ func restoreReplica(source *image, observe transitionObserver) (*replica, error)
 	}
 	log := raft.NewMemoryStorage()
 	hardState := &raftpb.HardState{Term: new(source.GetTerm()), Vote: new(source.GetVote()), Commit: new(restored.index)}
-	err = errors.Join(log.ApplySnapshot(restored.encodeSnapshot()), log.Append(uncommitted), log.SetHardState(hardState))
+	snapshot := source.GetSnapshot()
+	if restored.index != snapshot.GetMetadata().GetIndex() {
+		snapshot = restored.encodeSnapshot()
+	}
+	err = errors.Join(log.ApplySnapshot(snapshot), log.Append(uncommitted), log.SetHardState(hardState))
 	return &replica{state: restored, log: log}, err
 }
 
@@ -91,7 +95,9 @@ func (r *replica) listEntriesAfter(index uint64) []*raftpb.Entry {
 // exportImage returns an image whose snapshot is at the last applied entry.
 func (r *replica) exportImage() *image {
 	exported := newIncrement(r.getHardState(), r.listUnappliedEntries())
-	exported.Snapshot = r.encodeSnapshot()
+	if exported.Snapshot, _ = r.log.Snapshot(); exported.Snapshot.GetMetadata().GetIndex() != r.index {
+		exported.Snapshot = r.encodeSnapshot()
+	}
 	return exported
 }
 

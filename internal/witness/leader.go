@@ -111,7 +111,7 @@ func (c *Core) newLogChange(kind topology.Kind, log ids.LogID) topology.Change {
 // proposeCommand reports whether Raft accepted the entry, which it does not
 // during a transfer of leadership.
 func (c *Core) proposeCommand(proposed command) bool {
-	return c.group.node.Propose(encodeJSON(proposed)) == nil
+	return c.group.node.Propose(proposed.encode()) == nil
 }
 
 func (c *Core) tickLeadership() {

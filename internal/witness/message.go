@@ -1,9 +1,9 @@
 package witness
 
 import (
-	"encoding/json"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/fastjson"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -157,7 +157,7 @@ func (c *Core) sendToLeader(content message) {
 
 func (c *Core) handleWitnessMessage(from wire.Endpoint, data []byte) {
 	var content message
-	if err := json.Unmarshal(data, &content); err != nil {
+	if err := fastjson.Unmarshal(data, &content); err != nil {
 		c.logger.Warn("ignoring a malformed message", "from", from.Name, "error", err)
 		return
 	}

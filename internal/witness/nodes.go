@@ -10,8 +10,12 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// maxInventoryAnswerBytes is the size of records after which the answer to a poll leaves the remaining buckets to the next one.
-const maxInventoryAnswerBytes = 256 << 10
+const (
+	// maxInventoryAnswerBytes is the size of records after which the answer to a poll leaves the remaining buckets to the next one.
+	maxInventoryAnswerBytes = 256 << 10
+	// Above maxSmallBatchLogs records, encoding and decoding them takes longer than their delivery.
+	maxSmallBatchLogs = 8
+)
 
 func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
 	switch {
@@ -192,7 +196,8 @@ func (c *Core) sendRecords(to wire.Endpoint, logs []ids.LogID, last wire.Announc
 }
 
 // announceChanges pushes each changed log's record to its commit set, whose writes may be waiting for it. The leader tells
-// all members, removed ones included, and sends the tombstones. changes has the previous record of each log, or nil.
+// all members, removed ones included, and sends the tombstones. Of a large batch a follower tells only each primary,
+// which passes the record on. changes has the previous record of each log, or nil.
 func (c *Core) announceChanges(changes map[ids.LogID]*topology.Configuration) {
 	var logs map[wire.Endpoint][]ids.LogID
 	var removals map[wire.Endpoint][]wire.Removal
@@ -200,7 +205,11 @@ func (c *Core) announceChanges(changes map[ids.LogID]*topology.Configuration) {
 	isLeader := c.isLeader()
 	for _, id := range slices.Sorted(maps.Keys(changes)) {
 		current := c.replica.findConfiguration(id)
-		for _, member := range listRecipients(changes[id], current, isLeader) {
+		members := listRecipients(changes[id], current, isLeader)
+		if !isLeader && len(changes) > maxSmallBatchLogs {
+			members = members[:min(len(members), 1)]
+		}
+		for _, member := range members {
 			to := getMemberEndpoint(member)
 			if len(logs[to])+len(removals[to]) == 0 {
 				recipients = append(recipients, to)

@@ -175,7 +175,7 @@ func (c *Core) isChangeCurrent(queued *queuedChange, createdNames map[string]boo
 }
 
 func (c *Core) proposeBatch(proposal *batch) error {
-	data := encodeJSON(command{Batch: proposal})
+	data := command{Batch: proposal}.encode()
 	if proposal.Cluster != nil {
 		if members := diffWitnesses(c.getCluster(), proposal.Cluster); len(members) > 0 {
 			return c.group.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: members, Context: data})

@@ -112,9 +112,15 @@ func (c *Core) repeatRoundRequests(active *round) {
 }
 
 func (c *Core) widenRound(active *round) {
-	if active.widenedAt.IsZero() {
-		active.widenedAt = c.now
-		c.sendRoundRequests(active)
+	if !active.widenedAt.IsZero() {
+		return
+	}
+	active.widenedAt = c.now
+	if c.isRoundCurrent(active) { // Only a repetition asks the other witnesses to probe these members too.
+		current := c.replica.findConfiguration(active.log)
+		for _, member := range current.ListMembersInOrder()[len(current.CommitSet):] {
+			c.probeMember(active, member)
+		}
 	}
 }
 
@@ -127,16 +133,20 @@ func (c *Core) sendRoundRequests(active *round) {
 		if !active.reached[member.Name] && c.now.After(active.since) {
 			request.Unreached = append(request.Unreached, member.Name)
 		}
-		if active.log == ids.DefaultLog && c.replica.Halt != nil && active.reports[member.Name].Process.Boot == "" {
-			c.options.Send(getMemberEndpoint(member), newPoll(min(active.epoch, c.replica.Halt.Epoch-1), wire.Nonce{}))
-		}
-		c.outbox.addProbe(getMemberEndpoint(member), active.nonce, active.log)
+		c.probeMember(active, member)
 	}
 	for _, witness := range c.getCluster().Witnesses {
 		if witness.ID != c.group.id && !witness.Learner {
 			appendToGroup(&c.outbox.voteRequests, destination{getWitnessEndpoint(witness), active.nonce}, request)
 		}
 	}
+}
+
+func (c *Core) probeMember(active *round, member *topology.Member) {
+	if active.log == ids.DefaultLog && c.replica.Halt != nil && active.reports[member.Name].Process.Boot == "" {
+		c.options.Send(getMemberEndpoint(member), newPoll(min(active.epoch, c.replica.Halt.Epoch-1), wire.Nonce{}))
+	}
+	c.outbox.addProbe(getMemberEndpoint(member), active.nonce, active.log)
 }
 
 func (c *Core) listProbedMembers(active *round) []*topology.Member {

@@ -66,7 +66,7 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		KeySeed:   keySeed,
 		Logger:    logger,
-		Send:      s.mesh.Send,
+		Send:      s.sendControl,
 
 		RunInBackground: s.runInBackground,
 	}, time.Now())
@@ -129,6 +129,15 @@ func (s *Server) runTicks() {
 		case <-s.lifetime.Done():
 			return
 		}
+	}
+}
+
+// sendControl encodes an announcement of many records on another goroutine, so that no event waits for that. Records are immutable.
+func (s *Server) sendControl(to wire.Endpoint, control *wire.Control) {
+	if control.Announce != nil && len(control.Announce.Logs) > maxSmallBatchLogs {
+		go s.mesh.Send(to, control)
+	} else {
+		s.mesh.Send(to, control)
 	}
 }
 

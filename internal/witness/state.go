@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochlog/epochlog/internal/fastjson"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -32,7 +33,12 @@ type command struct {
 	HasAllEpochs bool  `json:"has_all_epochs,omitempty"`
 	// RestoreID names the Raft history that a restore began, unless an earlier entry has.
 	RestoreID ids.BootID `json:"restore_id,omitempty"`
+
+	// jsonBytes is the uncompressed size of a decoded entry.
+	jsonBytes int
 }
+
+func (c command) encode() []byte { return compressJSON(encodeJSON(c)) }
 
 // savedOffset is a lower bound on what the primary of Term has saved.
 type savedOffset struct {
@@ -88,9 +94,9 @@ func (s *state) findView(id ids.LogID) *topology.View {
 
 func decodeState(snapshot *raftpb.Snapshot) (*state, error) {
 	decoded := &state{index: snapshot.GetMetadata().GetIndex(), term: snapshot.GetMetadata().GetTerm()}
-	data, err := decompressSnapshot(snapshot.GetData())
+	data, err := decompressJSON(snapshot.GetData())
 	if err == nil {
-		decoded.snapshotBytes, err = len(data), json.Unmarshal(data, decoded)
+		decoded.snapshotBytes, err = len(data), fastjson.Unmarshal(data, decoded)
 	}
 	if err == nil && decoded.Logs == nil {
 		err = decoded.decodeLegacyRecords(data)
@@ -122,7 +128,7 @@ func (s *state) encodeSnapshot() *raftpb.Snapshot {
 	data := encodeJSON(s)
 	s.snapshotBytes = len(data)
 	return &raftpb.Snapshot{
-		Data:     compressSnapshot(data),
+		Data:     compressJSON(data),
 		Metadata: &raftpb.SnapshotMetadata{ConfState: members, Index: new(s.index), Term: new(s.term)},
 	}
 }
@@ -140,10 +146,15 @@ func decodeCommand(entry *raftpb.Entry) (command, error) {
 	if len(data) == 0 {
 		return command{}, nil
 	}
-	if err := json.Unmarshal(data, &decoded); err != nil {
+	data, err := decompressJSON(data)
+	if err == nil {
+		err = fastjson.Unmarshal(data, &decoded)
+	}
+	if err != nil {
 		return command{}, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
 	}
 	migrated := decoded.migrate()
+	migrated.jsonBytes = len(data)
 	if err := migrated.Batch.validate(); err != nil {
 		return command{}, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
 	}

@@ -117,11 +117,20 @@ func (c *Core) applyChange(current *topology.View, change *topology.Change) (nex
 	if err != nil {
 		return nil, err
 	}
-	_, err = json.Marshal(next)
-	if err = cmp.Or(err, next.Validate()); err != nil {
+	if err := checkStorable(next); err != nil {
 		return nil, topology.Refuse("the resulting configuration cannot be stored: %v", err)
 	}
 	return next, nil
+}
+
+// checkStorable skips the cluster's record unless next is of ids.DefaultLog, whose changes alone can edit that.
+func checkStorable(next *topology.View) error {
+	var record interface{ Validate() error } = &next.Configuration
+	if next.Log == ids.DefaultLog {
+		record = next
+	}
+	_, err := json.Marshal(record)
+	return cmp.Or(err, record.Validate())
 }
 
 // checkSerialIsWhole refuses the revocation of a prefix of a known serial number, such as the history's table shows.

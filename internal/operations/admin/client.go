@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/fastjson"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -281,10 +282,10 @@ func decodeResponse(response *http.Response, result any) error {
 		return err
 	}
 	if response.StatusCode == http.StatusOK {
-		return json.Unmarshal(body, result)
+		return fastjson.Unmarshal(body, result)
 	}
 	failure := &ResponseError{}
-	if json.Unmarshal(body, failure) != nil || failure.Message == "" {
+	if fastjson.Unmarshal(body, failure) != nil || failure.Message == "" {
 		return fmt.Errorf("unexpected HTTP status %s", response.Status)
 	}
 	return failure

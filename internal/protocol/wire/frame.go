@@ -13,6 +13,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/epochlog/epochlog/internal/fastjson"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
@@ -121,7 +122,7 @@ func appendJSONFrame(buffer []byte, frameType Type, message any) []byte {
 // ParseJSON decodes the body of a JSON message.
 func ParseJSON[T any](body []byte) (*T, error) {
 	message := new(T)
-	if err := json.Unmarshal(body, message); err != nil {
+	if err := fastjson.Unmarshal(body, message); err != nil {
 		return nil, NewError(CodeMalformed, "malformed %T frame: %v", *message, err)
 	}
 	return message, nil
