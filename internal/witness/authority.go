@@ -77,7 +77,8 @@ func (c *Core) isEndorsed(name string, announce *wire.Announce) bool {
 }
 
 // handleWitnessControl is the only entry for messages from witnesses.
-func (c *Core) handleWitnessControl(from wire.Peer, control *wire.Control) {
+func (c *Core) handleWitnessControl(received *delivery) {
+	from, control := received.from, received.control
 	isMember := c.isMemberWitness(from.Name)
 	switch {
 	case control.Poll != nil:
@@ -87,8 +88,10 @@ func (c *Core) handleWitnessControl(from wire.Peer, control *wire.Control) {
 		}
 	case control.Announce != nil && (isMember || c.mayIntroduceMembers(from) && c.isEndorsed(from.Name, control.Announce)):
 		c.recordReported(control.Announce.FindDefaultView())
+	case received.err != nil && isMember:
+		c.logger.Warn("ignoring a malformed message", "from", from.Name, "error", received.err)
 	case control.Witness != nil && isMember:
-		c.handleWitnessMessage(from.Endpoint, control.Witness)
+		c.dispatchMessage(from.Endpoint, received.content)
 	case control.Witness != nil && c.mayIntroduceMembers(from):
 		c.pollMembership(from.Endpoint)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // firstEpochs holds the logs that addLogs adds. Both epochs are above that of ids.DefaultLog, which must not halt the witnesses.
@@ -156,6 +157,23 @@ func TestProposalsOfSeveralLogsShareOneEntry(t *testing.T) {
 }
 
 // This is why a primary must keep its proposal, and its wait set, through a new cluster epoch.
+func TestWaitingProposalsShareOneEntryAndOneFlush(t *testing.T) {
+	t.Parallel()
+	c, logs := newClusterWithCreatedLogs(t, 300)
+	leader, current := c.hosts[c.findLeader()], c.getLeaderState()
+	var deliveries []*delivery
+	for _, log := range logs {
+		primary := wire.Peer{Endpoint: getMemberEndpoint(getPrimaryMember(current.findConfiguration(log)))}
+		deliveries = append(deliveries, decodeDelivery(primary, &wire.Control{Propose: []topology.Change{current.newProposal(log)}}))
+	}
+	index, epoch, counts := current.index, current.findConfiguration(logs[299]).Epoch, countDiskCalls(c.hosts["w3"])
+	c.checkWitness(leader, leader.core.stepAll(c.now, deliveries...))
+	c.runFor(100 * time.Millisecond)
+	require.Equal(t, "the epoch of the last log", current.findConfiguration(logs[299]).Epoch, epoch+1)
+	require.Equal(t, "the count of entries", current.index-index, 1)
+	require.Equal(t, "the count of a follower's flushes", counts[vfs.OperationSync], 1)
+}
+
 func TestProposalIsDecidedAgainUnderANewClusterEpoch(t *testing.T) {
 	t.Parallel()
 	c, leader, epoch := newClusterWithLogs(t)

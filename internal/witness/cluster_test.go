@@ -40,6 +40,8 @@ type host struct {
 	// A frozen host queues what it receives.
 	frozen  bool
 	backlog []func()
+	// inbox holds the messages that a witness has yet to take together, during message faults.
+	inbox []*delivery
 	// inboundDelay postpones what other witnesses send to this one.
 	inboundDelay time.Duration
 	// flushEnd is when its latest flush ends, before which nothing that it sends leaves.
@@ -178,7 +180,7 @@ func (c *cluster) newLogger(name string) *slog.Logger {
 // killHost also drops the writes that a witness had not flushed.
 func (c *cluster) killHost(name string) {
 	killed := c.hosts[name]
-	killed.running, killed.frozen, killed.backlog = false, false, nil
+	killed.running, killed.frozen, killed.backlog, killed.inbox = false, false, nil, nil
 	if killed.disk != nil {
 		killed.disk.Crash()
 	}
@@ -255,12 +257,25 @@ func (c *cluster) deliverControl(from, to *host, encoded []byte) {
 	}
 	var control wire.Control
 	require.NoError(c.t, json.Unmarshal(encoded, &control))
-	switch {
+	switch sender := (wire.Peer{Endpoint: from.Endpoint, IsWitness: from.core != nil}); {
 	case !to.running:
 	case to.node != nil:
 		to.node.handleControl(from.Endpoint, &control)
+	case c.faultProbability == 0:
+		c.checkWitness(to, to.core.Step(c.now, sender, &control))
 	default:
-		c.checkWitness(to, to.core.Step(c.now, wire.Peer{Endpoint: from.Endpoint, IsWitness: from.core != nil}, &control))
+		if to.inbox = append(to.inbox, decodeDelivery(sender, &control)); len(to.inbox) == 1 {
+			c.schedule(5*time.Millisecond, func() { c.drainInbox(to) })
+		}
+	}
+}
+
+func (c *cluster) drainInbox(witness *host) {
+	if witness.frozen {
+		witness.backlog = append(witness.backlog, func() { c.drainInbox(witness) })
+	} else if deliveries := witness.inbox; len(deliveries) > 0 {
+		witness.inbox = nil
+		c.checkWitness(witness, witness.core.stepAll(c.now, deliveries...))
 	}
 }
 

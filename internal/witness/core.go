@@ -140,21 +140,6 @@ func (c *Core) Close() error {
 	return c.storage.close()
 }
 
-// Step handles a message from an authenticated data node or witness. It
-// ignores a message that is malformed or that the sender may not send.
-func (c *Core) Step(now time.Time, from wire.Peer, control *wire.Control) error {
-	return c.runEvent(now, func() {
-		switch {
-		case from.IsWitness:
-			c.handleWitnessControl(from, control)
-		case c.group != nil:
-			c.handleNodeMessage(from, control)
-		case control.Announce != nil:
-			c.handleNodeAnswer(from.Name, control.Announce)
-		}
-	})
-}
-
 // Tick advances the timers. A witness that was suspended must not make up for
 // the ticks that it missed.
 func (c *Core) Tick(now time.Time) error {

@@ -174,7 +174,7 @@ func (c *Core) tickFailover() {
 	}
 }
 
-// isAppointmentQueued reports whether the result of active waits for the batches in flight.
+// isAppointmentQueued reports whether the result of active waits for the batch in flight.
 func (c *Core) isAppointmentQueued(active *round) bool {
 	queued := c.leadership.queued
 	return queued[changeKey{log: active.log, epoch: active.epoch, kind: topology.KindFailover}] != nil ||

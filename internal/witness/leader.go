@@ -15,7 +15,7 @@ import (
 
 const (
 	savedOffsetInterval = time.Second
-	// maxSavedOffsetsPerEntry keeps that entry within maxEntryBytes.
+	// maxSavedOffsetsPerEntry keeps that entry well within maxEntryBytes.
 	maxSavedOffsetsPerEntry = 1024
 	// activePeerTimeout is how recently a witness must have answered to be
 	// promoted or made leader.

@@ -147,3 +147,14 @@ func (s *Server) GetLogHistory(id ids.LogID) []topology.HistoryEntry {
 func (s *Server) GetLogStatus(id ids.LogID) Status {
 	return queryCore(s, func() Status { return s.core.GetLogStatus(id) })
 }
+
+// ListLogStatuses is GetLogStatus for each of logs. It waits for the Core once, not behind an event for each log.
+func (s *Server) ListLogStatuses(logs []*topology.View) []Status {
+	return queryCore(s, func() []Status {
+		statuses, shared := make([]Status, len(logs)), s.core.describeWitness()
+		for index, log := range logs {
+			statuses[index] = s.core.addLogStatus(shared, log.Log)
+		}
+		return statuses
+	})
+}

@@ -3,7 +3,6 @@ package witness
 import (
 	"time"
 
-	"github.com/epochlog/epochlog/internal/fastjson"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -153,15 +152,6 @@ func (c *Core) sendToLeader(content message) {
 	} else if leader := c.findLeader(); leader != nil {
 		c.sendMessage(leader.endpoint, content)
 	}
-}
-
-func (c *Core) handleWitnessMessage(from wire.Endpoint, data []byte) {
-	var content message
-	if err := fastjson.Unmarshal(data, &content); err != nil {
-		c.logger.Warn("ignoring a malformed message", "from", from.Name, "error", err)
-		return
-	}
-	c.dispatchMessage(from, content)
 }
 
 func (c *Core) dispatchMessage(from wire.Endpoint, content message) {

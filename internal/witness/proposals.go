@@ -11,15 +11,14 @@ import (
 )
 
 const (
-	// maxEntryBytes is the size at which a batch is full. With its envelope, it stays a message that the mesh sends whole.
-	maxEntryBytes = 128 << 10
-	// maxEntriesInFlight bounds what one event decides.
-	maxEntriesInFlight = 4
+	// maxEntryBytes is the size of JSON at which a batch is full: 300 to 500 changes, which compress to about 30 KiB. It bounds
+	// what one event decides. One entry is one flush on each witness, while several would each be flushed on arrival.
+	maxEntryBytes = 1 << 20
 	// maxQueuedChanges allows for more than one change of every log.
 	maxQueuedChanges = 3 * topology.MaxLogCount
 )
 
-// proposals is the leader's group commit. Changes wait while earlier batches are in flight, and are then decided together.
+// proposals is the leader's group commit. Changes wait while an earlier batch is in flight, and are then decided together.
 // So each is decided against a state that has everything before it in the Raft log, apart from other logs' changes beside it.
 type proposals struct {
 	queue []*queuedChange
@@ -81,7 +80,7 @@ func (c *Core) queueChanges(changes []topology.Change, decidedOn *basis) {
 	}
 }
 
-// reviewProposals ends the wait for the batches in flight. It runs before any entry is proposed that Raft has not stored.
+// reviewProposals ends the wait for the batch in flight. It runs before any entry is proposed that Raft has not stored.
 func (c *Core) reviewProposals() {
 	pending := &c.leadership.proposals
 	if pending.lastIndex == math.MaxUint64 {
@@ -104,7 +103,7 @@ func rankChange(queued *queuedChange) int {
 	}
 }
 
-// flushProposals decides the queued changes, and proposes them in as few entries as their size allows.
+// flushProposals decides the queued changes, and proposes them in one entry.
 func (c *Core) flushProposals() {
 	pending := &c.leadership.proposals
 	if len(pending.queue) == 0 || len(pending.inFlight) > 0 {
@@ -112,27 +111,20 @@ func (c *Core) flushProposals() {
 	}
 	slices.SortStableFunc(pending.queue, func(left, right *queuedChange) int { return rankChange(left) - rankChange(right) })
 	pending.inFlight = map[ids.LogID]bool{}
-	createdNames := map[string]bool{}
-	for entryCount := 0; len(pending.queue) > 0 && entryCount < maxEntriesInFlight; entryCount++ {
-		proposal := c.decideBatch(createdNames)
-		if len(proposal.Transitions) == 0 {
-			return
-		}
-		pending.lastIndex = math.MaxUint64
-		if err := c.proposeBatch(proposal); err != nil {
-			c.logger.Debug("dropped a batch", "error", err) // Leadership is being transferred, and the senders repeat their changes.
-			return
-		}
-		if proposal.Cluster != nil {
-			return
-		}
+	proposal := c.decideBatch()
+	if len(proposal.Transitions) == 0 {
+		return
+	}
+	pending.lastIndex = math.MaxUint64
+	if err := c.proposeBatch(proposal); err != nil {
+		c.logger.Debug("dropped a batch", "error", err) // Leadership is being transferred, and the senders repeat their changes.
 	}
 }
 
 // decideBatch takes changes from the queue until the batch is full. A change of the cluster goes alone: it may
 // depend on any other log, and the next ones must be decided under it.
-func (c *Core) decideBatch(createdNames map[string]bool) *batch {
-	pending := &c.leadership.proposals
+func (c *Core) decideBatch() *batch {
+	pending, createdNames := &c.leadership.proposals, map[string]bool{}
 	proposal := &batch{IfClusterEpoch: c.getCluster().ClusterEpoch}
 	for size := 0; len(pending.queue) > 0 && size < maxEntryBytes && proposal.Cluster == nil; {
 		queued := pending.queue[0]

@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -107,8 +106,8 @@ func (c *Core) completeReads() {
 }
 
 func (c *Core) newUnavailableError() error {
-	if found := c.findBlocker(ids.DefaultLog); found.description != "" {
-		return fmt.Errorf("%w: %s", ErrUnavailable, found.description)
+	if waitingFor := c.GetStatus().WaitingFor; waitingFor != "" {
+		return fmt.Errorf("%w: %s", ErrUnavailable, waitingFor)
 	}
 	return ErrUnavailable
 }

@@ -22,14 +22,15 @@ import (
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-// Server is a witness process. Each event runs on the goroutine that received
-// it, under one mutex. A Server is safe for concurrent use.
+// Server is a witness process. Its events run under one mutex: messages on the goroutine
+// of the inbox, and the others on the one that caused them. A Server is safe for concurrent use.
 type Server struct {
 	process     *config.Process
 	logger      *slog.Logger
 	credentials *pki.Credentials
 	dialer      *transport.Dialer
 	mesh        *transport.Mesh
+	inbox       chan *delivery
 
 	mutex sync.Mutex
 	core  *Core
@@ -52,6 +53,7 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{process: process, logger: logger, credentials: credentials, bootstrapTicket: cryptorand.Text()}
+	s.inbox = make(chan *delivery, maxInboxMessages)
 	s.dialer = &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy}
 	s.mesh = transport.NewMesh(s.dialer, transport.MeshHandlers{Receive: s.handleControl, Refused: s.handleRefused, Logger: logger})
 	var keySeed [ed25519.SeedSize]byte
@@ -85,11 +87,12 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	if s.GetConfiguration() == nil {
 		s.dialer.RefuseFormerSeeds(ctx, s.process.Witnesses)
 	}
-	var ticks sync.WaitGroup
+	var loops sync.WaitGroup
 	socket, err := s.process.Listen(ctx)
 	if err == nil {
 		s.logger.Info("witness started", "address", s.process.Address)
-		ticks.Go(s.runTicks)
+		loops.Go(s.runTicks)
+		loops.Go(s.runInbox)
 		listener := &transport.Server{
 			Credentials:    s.credentials,
 			Cluster:        s.process.Cluster,
@@ -103,7 +106,7 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 		err = listener.Serve(s.lifetime, socket)
 	}
 	s.stop(err)
-	ticks.Wait()
+	loops.Wait()
 	s.mesh.Close()
 	if err = context.Cause(s.lifetime); errors.Is(err, context.Canceled) {
 		err = nil
@@ -171,10 +174,6 @@ func queryCore[T any](s *Server, get func() T) T {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return get()
-}
-
-func (s *Server) handleControl(from wire.Peer, control *wire.Control) {
-	_ = s.runEvent(func(now time.Time) error { return s.core.Step(now, from, control) })
 }
 
 func (s *Server) handleRefused(endpoint wire.Endpoint, dialedAt time.Time) {

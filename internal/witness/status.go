@@ -63,9 +63,31 @@ func (s Status) IsVoting() bool {
 func (c *Core) GetStatus() Status { return c.GetLogStatus(ids.DefaultLog) }
 
 // GetLogStatus returns this witness's view as of its last event. Epoch is 0 if it has no such log.
-func (c *Core) GetLogStatus(id ids.LogID) Status {
-	found := c.findBlocker(id)
-	status := Status{Name: c.options.Self.Name, State: c.getState(), NeedsTrustDisks: c.needsTrustDisks() || c.needsConfiguration(), WaitingFor: found.description, Command: found.command}
+func (c *Core) GetLogStatus(id ids.LogID) Status { return c.addLogStatus(c.describeWitness(), id) }
+
+// describeWitness returns the part of a Status that is the same for all logs. During a restart it compares all disk reports.
+func (c *Core) describeWitness() Status {
+	status := Status{Name: c.options.Self.Name, State: c.getState(), NeedsTrustDisks: c.needsTrustDisks() || c.needsConfiguration()}
+	found := c.findOwnBlocker(status.State)
+	status.WaitingFor, status.Command = found.description, found.command
+	if c.group != nil && status.State != StateNotMember {
+		status.IsRecovering = c.isRecovering()
+		if leader := c.findLeader(); leader != nil {
+			status.Leader, status.Quorum = leader.endpoint.Name, true
+		}
+	}
+	return status
+}
+
+// addLogStatus completes status, a result of describeWitness.
+func (c *Core) addLogStatus(status Status, id ids.LogID) Status {
+	if status.Quorum {
+		found := c.findLogBlocker(id)
+		if status.State == StateLeader && c.leadership.suspects[id] != nil && c.replica.findRecoveryBlocker(id) == (blocker{}) {
+			found = cmp.Or(c.leadership.suspects[id].blocker, found)
+		}
+		status.WaitingFor, status.Command = found.description, found.command
+	}
 	if c.replica != nil && c.replica.Logs[id] != nil {
 		log := c.replica.Logs[id]
 		status.Epoch, status.Term = log.Configuration.Epoch, log.Configuration.Term
@@ -73,10 +95,7 @@ func (c *Core) GetLogStatus(id ids.LogID) Status {
 		status.MayLackLogs = id == ids.DefaultLog && len(c.replica.listPossibleCreationHolders()) > 0
 	}
 	if c.group != nil && status.State != StateNotMember {
-		status.PrimaryUnreachable, status.IsRecovering = c.getUnreachableReason(id), c.isRecovering()
-		if leader := c.findLeader(); leader != nil {
-			status.Leader, status.Quorum = leader.endpoint.Name, true
-		}
+		status.PrimaryUnreachable = c.getUnreachableReason(id)
 	}
 	return status
 }
@@ -103,9 +122,10 @@ func (c *Core) getState() State {
 	}
 }
 
-func (c *Core) findBlocker(log ids.LogID) blocker {
+// findOwnBlocker returns the zero value if this witness is a member with a leader.
+func (c *Core) findOwnBlocker(state State) blocker {
 	self := c.options.Self
-	switch state := c.getState(); {
+	switch {
 	case state == StateNotMember:
 		return blocker{fmt.Sprintf("%s at %s is not a witness of this cluster", self.Name, self.Address), "epochlog witness add " + self.Name}
 	case state == StateRestarting:
@@ -114,10 +134,8 @@ func (c *Core) findBlocker(log ids.LogID) blocker {
 		current := c.getConfiguration()
 		return blocker{description: fmt.Sprintf("changes and failover wait until %d of the %d voting witnesses are running and can reach each other",
 			current.GetMajority(), current.CountVoters())}
-	case state == StateLeader && c.leadership.suspects[log] != nil && c.replica.findRecoveryBlocker(log) == blocker{}:
-		return cmp.Or(c.leadership.suspects[log].blocker, c.findLogBlocker(log))
 	default:
-		return c.findLogBlocker(log)
+		return blocker{}
 	}
 }
 

@@ -179,7 +179,9 @@ func TestQuiescentBoundsNeedALaterHeartbeatAndWakeNothing(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
 		lab := c.startIdleLogs()
 		primary := lab.getNode(lab.n1)
-		findBounds := func(requestedAt time.Time) *wire.Bounds { return primary.core.FindQuiescentBounds(primary.readClock(), requestedAt) }
+		findBounds := func(requestedAt time.Time) *wire.Bounds {
+			return primary.core.FindQuiescentBounds(primary.readClock(), requestedAt)
+		}
 		requestedAt, query := primary.readClock(), primary.startOffsetQuery()
 		c.require(findBounds(requestedAt) == nil, "an earlier heartbeat has confirmed the term")
 		c.runFor(maxIdleStaleness)

@@ -10,8 +10,10 @@ import (
 
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 // maxConcurrentStatuses is how many replicas one round of the committer describes. One in each round would take seconds on a busy node.
@@ -73,13 +75,19 @@ func describeReplica(request logsRequest, node Node, status wire.NodeStatus, bou
 
 func (a *witnessAdminAPI) describeLogs(_ context.Context, request logsRequest, report *admin.ProcessLogs) {
 	report.Witness = new(a.server.GetStatus())
-	logs, planner := a.server.ListLogs(), a.server.NewPlanner()
-	for _, configuration := range logs {
-		if !topology.MatchLogPattern(request.pattern, configuration.GetName()) {
-			continue
+	logs := slices.DeleteFunc(a.server.ListLogs(), func(log *topology.View) bool {
+		return !topology.MatchLogPattern(request.pattern, log.GetName())
+	})
+	var planner *placement.Planner
+	if report.Witness.State == witness.StateLeader { // Only the leader moves replicas, and clients take only its account.
+		planner = a.server.NewPlanner()
+	}
+	for index, status := range a.server.ListLogStatuses(logs) {
+		configuration, step := logs[index], placement.Step{}
+		if planner != nil {
+			step = planner.PlanLog(&configuration.Configuration)
 		}
-		status := a.server.GetLogStatus(configuration.Log)
-		entry := admin.NewWitnessLogReport(configuration, status, planner.PlanLog(&configuration.Configuration))
+		entry := admin.NewWitnessLogReport(configuration, status, step)
 		if request.needsDetail(configuration.Log) {
 			entry.Detail = &admin.LogDetail{Witness: &status}
 			if request.hasConfigurations {

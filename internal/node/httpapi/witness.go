@@ -23,6 +23,7 @@ type Witness interface {
 	RestoreConfiguration(restored *topology.View, actor string) (wasWaiting bool, err error)
 	GetStatus() witness.Status
 	GetLogStatus(ids.LogID) witness.Status
+	ListLogStatuses([]*topology.View) []witness.Status
 	GetLogHistory(ids.LogID) []topology.HistoryEntry
 	PlanLog(*topology.Configuration) placement.Step
 	FindLog(name string) *topology.View

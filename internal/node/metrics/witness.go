@@ -13,7 +13,7 @@ import (
 type Witness interface {
 	Process
 	GetStatus() witness.Status
-	GetLogStatus(ids.LogID) witness.Status
+	ListLogStatuses([]*topology.View) []witness.Status
 	ListLogs() []*topology.View
 	NewPlanner() *placement.Planner
 }
@@ -53,8 +53,8 @@ func NewWitnessRegistry(server Witness) *prometheus.Registry {
 func collectWitnessLogs(output chan<- prometheus.Metric, server Witness) {
 	problems, logCount := newProblemSet(), 0
 	logs, planner := server.ListLogs(), server.NewPlanner()
-	for _, log := range logs {
-		status := server.GetLogStatus(log.Log)
+	for index, status := range server.ListLogStatuses(logs) {
+		log := logs[index]
 		if log.Log == ids.DefaultLog || status.Epoch == 0 { // Epoch 0 means that it was just deleted.
 			continue
 		}
