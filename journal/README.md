@@ -130,6 +130,7 @@ has the current figures.
 | [dependency-audit](dependency-audit.md) | Does the code match the documented behaviour of what it relies on? |
 | [link-emulator](link-emulator.md) | How do three sites run on one machine without root? |
 | [dev-limit](dev-limit.md) | How are slow disks and full interfaces emulated? |
+| [cluster-versions](cluster-versions.md) | How do two releases run together, and what stops a change of an encoding without a gate? |
 | [baseline](baseline.md) | What did the first version measure? |
 | [load-generator](load-generator.md) | How does `bench` keep its schedule and check every record? |
 | [peers](peers.md) | How are PostgreSQL, NATS and etcd driven for a fair comparison? |

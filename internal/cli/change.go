@@ -216,7 +216,8 @@ func printText(command *cobra.Command, writeText func(io.Writer)) error {
 // effect that the next command is likely to depend on.
 func isAwaitedByDefault(kind topology.Kind) bool {
 	return kind == topology.KindRemoveStandby || kind == topology.KindRequestSwitchover || kind == topology.KindTrim ||
-		kind == topology.KindDrainNode || kind == topology.KindSetDatabase || kind.IsOverride() || kind.ConcernsGrants()
+		kind == topology.KindDrainNode || kind == topology.KindSetDatabase || kind == topology.KindFinalizeUpgrade ||
+		kind.IsOverride() || kind.ConcernsGrants()
 }
 
 // commitChange asks for confirmation if the plan has risks. isShown is true if

@@ -13,7 +13,7 @@ func TestEachCommandConcernsALogOrTheCluster(t *testing.T) {
 	clusterCommands := []string{
 		"log", "rebalance", "standby add", "standby remove", "failover pause", "failover resume", "witness", "cert", "access", "context",
 		"authority", "bootstrap", "archive list", "archive purge", "init", "install", "node", "version", "demo", "dev", "faults", "postgres demo",
-		"drain",
+		"drain", "upgrade",
 	}
 	var check func(*cobra.Command)
 	check = func(command *cobra.Command) {

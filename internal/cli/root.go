@@ -92,6 +92,7 @@ func NewRootCommand() *cobra.Command {
 		newCertCommand(),
 		newAuthorityCommand(),
 		newAccessCommand(),
+		newUpgradeCommand(),
 		newVersionCommand(),
 	})
 	addCommandGroup(root, "One machine:", []*cobra.Command{

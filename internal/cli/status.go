@@ -137,7 +137,7 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	if status.Database != nil {
 		summary = append(summary, []string{"Database:", describeDatabase(status.Database)})
 	}
-	writeTable(output, summary)
+	writeTable(output, appendReleaseRow(summary, status))
 
 	rows := [][]string{{"NODE", "SITE", "ROLE", "STATE", "LAG", "BEHIND", "HELD", "TIME LEFT", "LOG", "FREE", "HISTORY"}}
 	for _, member := range status.Members {

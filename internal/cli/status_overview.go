@@ -17,13 +17,13 @@ const maxUnhealthyRows = 20
 func writeOverview(output io.Writer, status *admin.Status) {
 	overview := status.Overview
 	unhealthyCount := overview.CriticalCount + overview.WarningCount
-	writeTable(output, [][]string{
+	writeTable(output, appendReleaseRow([][]string{
 		{"Logs:", fmt.Sprintf("%d: %d critical, %d with warnings, %d healthy",
 			overview.LogCount, overview.CriticalCount, overview.WarningCount, overview.LogCount-unhealthyCount)},
 		{"Writes:", fmt.Sprintf("accepted by %d of %d logs, at %s",
 			overview.WritableCount, overview.LogCount, admin.FormatRate(overview.WriteBytesPerSecond))},
 		{"Epoch of default:", describeEpoch(status)},
-	})
+	}, status))
 	if unhealthyCount > 0 {
 		fmt.Fprintln(output)
 		writeUnhealthyLogs(output, overview.Logs[:unhealthyCount])

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strconv"
 
@@ -15,19 +14,20 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/witness"
 )
 
-// releaseVersion is set by packaging/build, through the linker.
-var releaseVersion string
-
 type buildReport struct {
-	Version string `json:"version"`
-	Commit  string `json:"commit,omitempty"`
-	Go      string `json:"go"`
+	// Version is the number of the release.
+	Version         string        `json:"version"`
+	Commit          string        `json:"commit,omitempty"`
+	IsModified      bool          `json:"modified,omitempty"`
+	ClusterVersions version.Range `json:"cluster_versions"`
+	Go              string        `json:"go"`
 	// Platform is GOOS/GOARCH.
 	Platform string `json:"platform"`
 	// Protocol is spoken between nodes and witnesses.
@@ -38,8 +38,10 @@ type buildReport struct {
 }
 
 func describeBuild() buildReport {
-	report := buildReport{
-		Version: releaseVersion, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
+	build := version.GetBuild()
+	return buildReport{
+		Version: build.Release, Commit: build.Commit, IsModified: build.IsModified, ClusterVersions: build.Versions,
+		Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 		Protocol: wire.ProtocolVersion, ClientProtocol: wire.ClientProtocolVersion,
 		Formats: map[string]int{
 			"batch": record.FormatVersion, "segment": wal.SegmentFormatVersion, "log_directory": wal.FormatVersion,
@@ -48,28 +50,27 @@ func describeBuild() buildReport {
 			"witness_state": witness.FormatVersion, "configuration_file": config.FormatVersion,
 		},
 	}
-	if build, found := debug.ReadBuildInfo(); found {
-		report.Version = cmp.Or(report.Version, build.Main.Version)
-		for _, setting := range build.Settings {
-			if setting.Key == "vcs.revision" {
-				report.Commit = setting.Value
-			}
-		}
-	}
-	return report
 }
 
 func newVersionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "version",
 		Short: "Show the build, protocol and format versions",
-		Long:  "Show the versions of this binary. Nodes and witnesses need the same protocol, and their clients the same client protocol.",
-		Args:  cobra.NoArgs,
+		Long: `Show the release and the commit of this binary, and its versions. A node or witness
+must support the active cluster version, and a client needs the same client protocol.`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			report := describeBuild()
 			return printReport(command, report, func(output io.Writer) {
 				fmt.Fprintf(output, "epochlog %s (%s, %s)\n", report.Version, report.Go, report.Platform)
-				rows := [][]string{{"commit", cmp.Or(report.Commit, "unknown")}, {"protocol", strconv.Itoa(report.Protocol)}, {"client protocol", strconv.Itoa(report.ClientProtocol)}}
+				commit := cmp.Or(report.Commit, "unknown")
+				if report.IsModified {
+					commit += ", with uncommitted changes"
+				}
+				rows := [][]string{
+					{"commit", commit}, {"cluster versions", report.ClusterVersions.String()},
+					{"protocol", strconv.Itoa(report.Protocol)}, {"client protocol", strconv.Itoa(report.ClientProtocol)},
+				}
 				for _, name := range slices.Sorted(maps.Keys(report.Formats)) {
 					rows = append(rows, []string{name + " format", strconv.Itoa(report.Formats[name])})
 				}

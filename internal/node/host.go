@@ -23,7 +23,9 @@ import (
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/minversion"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -82,6 +84,9 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 	if err != nil {
 		return nil, err
 	}
+	if err := minversion.CheckDirectory(fileSystem, process.DataDirectory, version.GetSupported()); err != nil {
+		return nil, err
+	}
 	h := &Host{
 		process:           process,
 		logger:            logger,
@@ -122,6 +127,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		return nil, errors.Join(err, store.Close())
 	}
 	h.startCore(clock.Now(), boot, logs)
+	h.dialer.GetConfiguration = h.GetDefaultReplica().GetConfiguration
 	h.hub = h.newLinkHub()
 	return h, nil
 }

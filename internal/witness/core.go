@@ -15,6 +15,7 @@
 package witness
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -27,7 +28,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/minversion"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -45,6 +48,8 @@ type CoreOptions struct {
 	Seeds  []wire.Endpoint
 	Boot   ids.BootID
 	Random *rand.Rand
+	// Versions are those of the build. The simulator sets others than version.GetSupported, which is the default.
+	Versions version.Range
 	// KeySeed must be secret. It becomes the group's key if this witness leads a group that has none.
 	KeySeed [ed25519.SeedSize]byte
 	Logger  *slog.Logger
@@ -69,6 +74,10 @@ type Core struct {
 	tickCount  int
 	nonceCount uint64
 	fatalError error
+
+	minVersionWriter minversion.Writer
+	// storedMinVersion is durable.
+	storedMinVersion version.Cluster
 
 	// replica is nil while the disk is empty.
 	replica *replica
@@ -118,7 +127,11 @@ func NewCore(options CoreOptions, now time.Time) (*Core, error) {
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
-	var err error
+	c.options.Versions = cmp.Or(options.Versions, version.GetSupported())
+	err := minversion.CheckDirectory(options.FS, options.Directory, c.options.Versions)
+	if err != nil {
+		return nil, err
+	}
 	if c.storage, err = openStorage(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
@@ -128,6 +141,11 @@ func NewCore(options CoreOptions, now time.Time) (*Core, error) {
 	if stored := c.GetConfiguration(); stored != nil && stored.ClusterID != options.Cluster {
 		err := fmt.Errorf("data directory %s belongs to cluster %s, not %s", options.Directory, stored.ClusterID, options.Cluster)
 		return nil, errors.Join(err, c.storage.close())
+	}
+	if c.replica != nil {
+		if err := c.acceptCluster(c.getCluster()); err != nil {
+			return nil, errors.Join(err, c.storage.close())
+		}
 	}
 	c.beginRestart()
 	return c, nil

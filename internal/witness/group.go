@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -45,6 +46,7 @@ type peer struct {
 	heardAt          time.Time
 	session          wire.Nonce
 	primaryRoundTrip time.Duration
+	minVersion       version.Cluster
 	// snapshotSentAt is zero unless Raft waits for this peer to install a snapshot.
 	snapshotSentAt time.Time
 }
@@ -58,6 +60,12 @@ func (c *Core) joinGroup(source *image) error {
 	self := restored.Cluster.FindWitnessByName(c.options.Self.Name)
 	if self == nil || restored.Cluster.ClusterID != c.options.Cluster {
 		return fmt.Errorf("epoch %d of cluster %s does not include this witness", restored.defaultView.Epoch, restored.Cluster.ClusterID)
+	}
+	if c.recordFailure(c.acceptCluster(restored.Cluster)); c.fatalError == nil {
+		c.recordFailure(c.options.Versions.CheckActive(restored.Cluster.GetActiveVersion()))
+	}
+	if c.fatalError != nil {
+		return c.fatalError
 	}
 	if c.recordFailure(c.storage.replaceImage(source)); c.fatalError != nil {
 		return c.fatalError
@@ -122,6 +130,7 @@ func (c *Core) handleRaftMessage(from wire.Endpoint, envelope *raftEnvelope) {
 	default:
 		sender.heardAt, sender.session, sender.primaryRoundTrip = c.now, envelope.Session, envelope.PrimaryRoundTrip
 		c.waivedTerm, c.restartTerm = max(c.waivedTerm, envelope.WaivedTerm), max(c.restartTerm, envelope.RestartTerm)
+		sender.minVersion = envelope.MinVersion
 		c.expireLease(received)
 		// Step fails only for a response from a witness that is no longer a member.
 		_ = c.group.node.Step(received)
@@ -183,7 +192,7 @@ func (c *Core) sendRaftMessages(messages []*raftpb.Message, afterFlush bool) {
 		}
 		envelope := &raftEnvelope{
 			Message: encodeProto(outgoing), PrimaryRoundTrip: c.getPrimaryRoundTrip(), WaivedTerm: c.waivedTerm, RestartTerm: c.restartTerm,
-			Applied: c.replica.summarizeApplied(), SenderSession: c.group.session,
+			Applied: c.replica.summarizeApplied(), SenderSession: c.group.session, MinVersion: c.getReportedMinVersion(),
 		}
 		switch kind {
 		case raftpb.MsgVote:
@@ -229,6 +238,9 @@ func (c *Core) installSnapshot(whole *image) error {
 	if err != nil {
 		return err
 	}
+	if err := c.acceptCluster(installed.Cluster); err != nil {
+		return err
+	}
 	c.replica.state, c.group.snapshotIndex, c.group.entryBytes = installed, installed.index, 0
 	return errors.Join(c.storage.replaceImage(whole), c.replica.log.ApplySnapshot(whole.Snapshot), c.replica.log.Append(whole.Entries))
 }
@@ -248,6 +260,9 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 	}
 	transitionObserver(c.options.OnTransition).reportBatch(c.getCluster(), applied.Batch)
 	if applied.Batch != nil {
+		if err := c.acceptCluster(c.getCluster()); err != nil {
+			return err
+		}
 		c.reportTransitions(applied.Batch.Transitions)
 		c.markSubmissionsCommitted(applied.Batch.Transitions)
 	}

@@ -37,6 +37,7 @@ type leadership struct {
 	// trimsDeferredUntil keeps an application's trims from ending every epoch of a log in which another change is prepared.
 	trimsDeferredUntil map[ids.LogID]time.Time
 	survey             *nodeSurvey
+	hasRehearsed       bool
 
 	suspects map[ids.LogID]*suspect
 	// changedRounds holds the suspects whose rounds must be evaluated again.
@@ -123,6 +124,7 @@ func (c *Core) tickLeadership() {
 	c.proposeRestoreID()
 	c.advanceRecovery()
 	c.tickPlacer()
+	c.advanceUpgrade()
 	c.promoteLearner()
 	c.repeatLostRemoval()
 	c.moveLeadershipToPrimary()

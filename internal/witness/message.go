@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -44,6 +45,8 @@ type raftEnvelope struct {
 	WaivedTerm uint64 `json:"waived_term,omitempty"`
 	// RestartTerm does the same for a restart without a leader.
 	RestartTerm uint64 `json:"restart_term,omitempty"`
+	// MinVersion, during a finalization, is the minimum cluster version that the sender has stored.
+	MinVersion version.Cluster `json:"min_version,omitempty"`
 	// Applied and SenderSession are empty in an earlier release.
 	Applied       *appliedSummary `json:"applied,omitempty"`
 	SenderSession wire.Nonce      `json:"sender_session,omitzero"`

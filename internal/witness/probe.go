@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/placement"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -36,6 +37,7 @@ type hostMonitor struct {
 	disk       ids.DiskID
 	isHealthy  bool
 	replyCount uint64
+	minVersion version.Cluster
 
 	unfitLogs        []ids.LogID
 	hasMoreUnfitLogs bool
@@ -233,7 +235,7 @@ func (c *Core) recordHostState(host *hostMonitor, reply *wire.ProbeReply) {
 	host.replyCount, host.repliedAt, host.isRefused = reply.Nonce.Count, c.now, false
 	host.isSaving, host.savedVersion = reply.SavedVersion > host.savedVersion, reply.SavedVersion
 	host.unfitLogs = slices.Clone(reply.UnfitLogs[:min(len(reply.UnfitLogs), wire.MaxUnfitLogs)])
-	host.hasMoreUnfitLogs = reply.HasMoreUnfitLogs
+	host.hasMoreUnfitLogs, host.minVersion = reply.HasMoreUnfitLogs, reply.MinVersion
 }
 
 // recordRoundTrip follows a lower sample at once and a higher one slowly, since

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -12,11 +13,13 @@ import (
 	"github.com/epochlog/epochlog/internal/fastjson"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // command is the content of a Raft entry. At most one field is set.
 type command struct {
+	version.RehearsalCommand
 	Batch            *batch            `json:"batch,omitempty"`
 	SavedOffsets     []savedOffset     `json:"saved_offsets,omitempty"`
 	Acknowledgements []acknowledgement `json:"acknowledgements,omitempty"`
@@ -152,6 +155,11 @@ func decodeCommand(entry *raftpb.Entry) (command, error) {
 	}
 	if err != nil {
 		return command{}, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
+	}
+	// To skip it would make this witness's state differ from the others'.
+	if reflect.ValueOf(decoded).IsZero() && string(data) != "{}" {
+		return command{}, fmt.Errorf("the Raft entry %d has a command that this build (release %s, cluster version %v) does not know: %.40s",
+			entry.GetIndex(), version.GetBuild().Release, version.GetSupported(), data)
 	}
 	migrated := decoded.migrate()
 	migrated.jsonBytes = len(data)

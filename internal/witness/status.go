@@ -48,6 +48,8 @@ type Status struct {
 	MayLackLogs bool `json:"may_lack_logs,omitempty"`
 	// NeedsTrustDisks is true if TrustDisks would let this witness continue.
 	NeedsTrustDisks bool `json:"needs_trust_disks,omitempty"`
+	// UnpreparedProcesses, on the leader, are those for which the activation of a cluster version waits.
+	UnpreparedProcesses []string `json:"unprepared_processes,omitempty"`
 	// WaitingFor says what blocks this witness or, on the leader, the appointment
 	// of a primary. Command, if set, is the command that ends the wait.
 	WaitingFor string `json:"waiting_for,omitempty"`
@@ -92,6 +94,9 @@ func (c *Core) addLogStatus(status Status, id ids.LogID) Status {
 		log := c.replica.Logs[id]
 		status.Epoch, status.Term = log.Configuration.Epoch, log.Configuration.Term
 		status.RecordedSavedOffset, status.Halted = log.RecordedSaved, c.isHeldByRecovery(id)
+		if id == ids.DefaultLog {
+			status.UnpreparedProcesses = c.listUnpreparedProcesses()
+		}
 		status.MayLackLogs = id == ids.DefaultLog && len(c.replica.listPossibleCreationHolders()) > 0
 	}
 	if c.group != nil && status.State != StateNotMember {

@@ -82,7 +82,7 @@ func TestClientImportsNoServerPackage(t *testing.T) {
 	permitted := []string{
 		"internal/config", "internal/protocol/ids", "internal/network/pki", "internal/protocol/producer", "internal/protocol/record",
 		"internal/protocol/topology", "internal/network/transport", "internal/units", "internal/backoff", "internal/wait", "internal/protocol/wire", "internal/protocol/session", "internal/network/rawio", "internal/network/poller",
-		"internal/affinity", "internal/hint", "internal/fastjson",
+		"internal/affinity", "internal/hint", "internal/fastjson", "internal/protocol/version",
 	}
 	rowIndexes := readTableRows(t)
 	for _, imported := range listPackages(t, "Deps", "./client")["client"] {

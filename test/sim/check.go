@@ -33,6 +33,7 @@ const (
 	checkDeletion     check = "deletion"
 	checkAuthority    check = "authority"
 	checkFlowControl  check = "flow control"
+	checkVersions     check = "versions"
 	checkNoHalt       check = "no halt"
 	checkNoPanic      check = "no panic"
 	checkProgress     check = "progress"

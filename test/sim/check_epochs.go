@@ -78,6 +78,7 @@ func (s *logSimulation) checkConfiguration(holder *process, actual *topology.Vie
 	if actual.Epoch > s.getNewest().Epoch || actual.ClusterEpoch > s.getCluster().ClusterEpoch {
 		s.fail(checkEpochs, "%s holds epoch %d and cluster epoch %d, which no witness has committed", holder.boot, actual.Epoch, actual.ClusterEpoch)
 	}
+	s.checkRecordVersion(holder, actual)
 	if s.checkedConfigurations[actual] {
 		return
 	}
@@ -108,6 +109,7 @@ func (s *logSimulation) recordEpoch(applied *topology.View, entry topology.Histo
 	s.trace(nil, "epoch %d: %s; commit set %v", entry.Epoch, entry.Summary, next.CommitSet)
 	s.count("epoch: " + string(change.Kind))
 	s.checkOperation(change)
+	s.checkFinalization(previous.configuration, change)
 	s.checkDepartures(previous.configuration, next, change)
 	if change.Kind == topology.KindSetMember {
 		s.checkShorterWindow(previous.configuration, next, change)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -38,6 +39,9 @@ type host struct {
 	disk     *disk
 	// images are earlier states of the disk, which a fault can restore.
 	images []*disk
+	// build has the cluster versions of its next process. finalizedDisk is its disk at the first phase of the finalization.
+	build         version.Range
+	finalizedDisk *disk
 	// process is the latest one, and may have ended.
 	process    *process
 	startCount int
@@ -66,7 +70,7 @@ func (s *simulation) addHost(kind hostKind, name string, site int) *host {
 	}
 	h.Endpoint = wire.Endpoint{Name: name, Address: h.label + ":7000"}
 	h.streams = deriveHostStreams(s.seed, h.label)
-	h.disk = h.newDisk()
+	h.disk, h.build = h.newDisk(), h.selectFirstBuild()
 	s.hosts = append(s.hosts, h)
 	s.hostsByAddress[h.Address] = h
 	return h
@@ -142,6 +146,7 @@ type process struct {
 	sim       *simulation
 	host      *host
 	boot      ids.BootID
+	build     version.Range
 	startedAt time.Duration
 	// shell is nil on a client, and until a server has recovered its disk.
 	shell shell
@@ -176,7 +181,7 @@ func (h *host) launchProcess() {
 	h.isPoweredOff = false
 	h.startCount++
 	p := &process{sim: s, host: h, startedAt: s.now, boot: ids.BootID(fmt.Sprintf("%s#%d", h.label, h.startCount))}
-	p.logsWithIOError = map[ids.LogID]bool{}
+	p.logsWithIOError, p.build = map[ids.LogID]bool{}, h.build
 	p.clockOffset = s.drawDuration(-s.maxClockOffset, s.maxClockOffset)
 	p.driftPPM = s.random.Int64N(2*s.maxDriftPPM+1) - s.maxDriftPPM
 	h.process = p
@@ -255,6 +260,10 @@ func (h *host) resumeProcess() {
 // supervisor would. Only an injected I/O error justifies that.
 func (p *process) exitOnError(err error) {
 	if err == nil || p.hasEnded {
+		return
+	}
+	if p.isOutdated(err) {
+		p.replaceOutdatedBuild(err)
 		return
 	}
 	if !p.isExplainedByDisk(err) {

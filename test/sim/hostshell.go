@@ -8,6 +8,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/minversion"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -27,6 +28,9 @@ type hostShell struct {
 
 func startHostShell(started *process) (err error) {
 	s, p := started.sim, &hostShell{process: started}
+	if err := minversion.CheckDirectory(p.host.disk.memory, dataDirectory, p.build); err != nil {
+		return err
+	}
 	p.storage.Store, err = wal.OpenStore(wal.Options{
 		FS: p.host.disk.memory, Directory: dataDirectory, CacheBytes: s.cacheBytes, ReserveBytes: s.reserveBytes, JournalBytes: s.journalBytes,
 	})
@@ -47,6 +51,7 @@ func startHostShell(started *process) (err error) {
 		Replica: replication.Options{
 			Self:               p.host.Endpoint,
 			Boot:               p.boot,
+			Versions:           p.build,
 			Disk:               p.storage.Identities.GetDiskID(),
 			SavedPointInterval: s.stateStorageInterval,
 			StripeBytes:        s.stripeBytes,

@@ -162,7 +162,7 @@ func (n *nodeShell) handleReady() {
 
 // checkHalt requires a fault of this log's own files, or of those that all logs share.
 func (n *nodeShell) checkHalt(err error) {
-	if !n.hasEnded && !n.hasSeenFailure() && !n.isExplainedByDamage(err) {
+	if !n.hasEnded && !n.hasSeenFailure() && !n.isExplainedByDamage(err) && !n.isOutdated(err) {
 		n.sim.fail(checkNoHalt, "the replica on %s halted: %v", n.boot, err)
 	}
 	n.sim.count("replica halted")

@@ -62,6 +62,8 @@ type parameters struct {
 	witnessFaultShare       float64
 	milestoneFaultRate      float64
 	truncationCrashRate     float64
+	// mixesBuilds starts each host with the old or the new build of an upgrade.
+	mixesBuilds bool
 	// restartsProcesses makes a supervisor restart every process that ends.
 	restartsProcesses bool
 }

@@ -76,6 +76,7 @@ func (s *simulation) scheduleAction(planned plannedAction) {
 			target := s.drawLog(deriveStream(planned.Seed, "log"))
 			target.trace(nil, "action: %s", planned.Action.name)
 			s.count("action: " + planned.Action.name)
+			s.countFaultBetweenPhases(planned.Action)
 			s.runWithStream(deriveStream(planned.Seed, "action"), func() { planned.Action.run(target) })
 		}
 	})
@@ -102,6 +103,7 @@ func (a *action) MarshalText() ([]byte, error) { return []byte(a.name), nil }
 func (a *action) UnmarshalText(name []byte) error {
 	for _, known := range slices.Concat(
 		faultActions, archiveFaultActions, operatorActions, windowActions, logActions, logFaultActions, siteFaultActions, siteActions,
+		upgradeActions,
 	) {
 		if known.name == string(name) {
 			*a = known

@@ -72,7 +72,7 @@ func (s *simulation) checkProgress() {
 				log.submitProbeCall()
 				return "no append has been saved"
 			}
-			return cmp.Or(log.findUnfinishedCalls(), log.findUnfinishedWork(), log.findMisplacement())
+			return cmp.Or(log.findUnfinishedCalls(), log.findUnfinishedWork(), log.findMisplacement(), s.findUnfinishedUpgrade())
 		})
 		if s.isReplicationSettled = problem == ""; s.isReplicationSettled {
 			return s.findProblem((*logSimulation).findUnfinishedHistoryWork)

@@ -125,6 +125,9 @@ func (s *simulation) startCluster(chosen parameters) {
 		panic(err)
 	}
 	genesis.FailureTimeout = s.failureTimeout
+	if s.mixesBuilds {
+		genesis.ActiveVersion = oldBuild.Newest
+	}
 	s.defaultLog.recordFirstEpoch(genesis)
 	for _, h := range s.listHosts(kindWitness) {
 		h.bootstrapWitness()

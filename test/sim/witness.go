@@ -33,6 +33,7 @@ func startWitness(p *process) error {
 		Self:         p.host.Endpoint,
 		Seeds:        p.host.getSeeds(),
 		Boot:         p.boot,
+		Versions:     p.build,
 		Random:       rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 		Logger:       s.newLogger(p.host),
 		Send:         w.send,

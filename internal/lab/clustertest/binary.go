@@ -60,17 +60,24 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if *givenBinary != "" {
 		return filepath.Abs(*givenBinary)
 	}
+	return buildWithFlags("epochlog", fmt.Sprintf("-race=%t", IsRaceBuild()))
+})
+
+// The race detector would double the cost of this build, and the other binary has it.
+var buildNextBinary = sync.OnceValues(func() (string, error) { return buildWithFlags("epochlog-next", "-tags=nextversion") })
+
+func buildWithFlags(name, buildFlag string) (string, error) {
 	if buildDirectory == "" {
 		return "", errors.New("TestMain must call clustertest.Main")
 	}
-	path := filepath.Join(buildDirectory, "epochlog")
-	output, err := exec.Command("go", "build", fmt.Sprintf("-race=%t", IsRaceBuild()), "-buildvcs=false", "-o", path, //nolint:noctx // It is shared by all tests.
+	path := filepath.Join(buildDirectory, name)
+	output, err := exec.Command("go", "build", buildFlag, "-buildvcs=false", "-o", path, //nolint:noctx // It is shared by all tests.
 		"github.com/epochlog/epochlog/cmd/epochlog").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build the binary: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // IsRaceBuild reports whether the tests, and so the binary, use the race detector.
 func IsRaceBuild() bool {
@@ -82,6 +89,16 @@ func IsRaceBuild() bool {
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// GetNextBinary returns the path of a binary that stands for the next release; see package version.
+func GetNextBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildNextBinary()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,6 +23,8 @@ type Dialer struct {
 	LogKind topology.LogKind
 	// Proxy, if set, is the URL of a proxy, such as socks5://HOST:PORT, through which to dial.
 	Proxy string
+	// GetConfiguration, on a data node, returns the newest configuration that it knows, or nil.
+	GetConfiguration func() *topology.View
 	// CheckServer, if set, may refuse a server whose certificate Credentials has accepted.
 	CheckServer func(ctx context.Context, server pki.Identity) error
 }
@@ -51,6 +53,7 @@ func (d *Dialer) openService(ctx context.Context, plain net.Conn, endpoint wire.
 		tlsConn: connection, Peer: peer, Frames: wire.NewReader(connection),
 		Hello: wire.Hello{Protocol: service.GetProtocolVersion(), Cluster: d.Cluster, Service: service, Address: d.Address, LogKind: d.LogKind},
 	}
+	conn.Hello.Versions = selectVersions(service, d.GetConfiguration)
 	if service != wire.ServiceControl && peer.Role != pki.RoleNode {
 		err = wire.NewError(wire.CodeForbidden, "%s at %s is a %s, but the %s service needs a data node", peer.Name, endpoint.Address, peer.Role, service)
 	} else {

@@ -243,10 +243,14 @@ func (a *acceptor) readHello(conn *Conn) error {
 	}
 	conn.Hello = *hello
 	a.peerVersions.recordHello(conn)
+	versions := selectVersions(hello.Service, a.GetConfiguration)
 	switch own := a.Credentials.GetIdentity(); {
 	case hello.Protocol != hello.Service.GetProtocolVersion():
 		return wire.NewError(wire.CodeIncompatible, "%s speaks protocol version %d, but %s speaks version %d; upgrade the older one",
 			conn.Peer.Name, hello.Protocol, own.Name, hello.Service.GetProtocolVersion())
+	case !acceptsVersions(versions, hello):
+		return wire.NewError(wire.CodeIncompatible, "%s accepts cluster version %v, but %s accepts version %v; upgrade the older one",
+			conn.Peer.Name, hello.GetVersions(), own.Name, versions)
 	case hello.Cluster != a.Cluster:
 		return wire.NewError(wire.CodeWrongCluster, "%s expects cluster %.64q, but %s belongs to cluster %q", conn.Peer.Name, hello.Cluster, own.Name, a.Cluster)
 	case a.Services[hello.Service] == nil:

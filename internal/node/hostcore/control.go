@@ -53,7 +53,8 @@ func (c *Core) answerProbe(now time.Time, from wire.Endpoint, probe *wire.Probe)
 	unfitCount := min(len(c.unfitLogs), wire.MaxUnfitLogs)
 	reply := &wire.ProbeReply{
 		Nonce: probe.Nonce, Boot: c.options.Replica.Boot, IsDraining: c.drainStatus != nil,
-		UnfitLogs: slices.Clone(c.unfitLogs[:unfitCount]), HasMoreUnfitLogs: unfitCount < len(c.unfitLogs),
+		MinVersion: c.defaultReplica.Node.GetStoredMinVersion(),
+		UnfitLogs:  slices.Clone(c.unfitLogs[:unfitCount]), HasMoreUnfitLogs: unfitCount < len(c.unfitLogs),
 	}
 	for _, log := range probe.Logs[:min(len(probe.Logs), wire.MaxProbeLogs)] {
 		switch s := c.slots[log]; {
@@ -100,6 +101,10 @@ func (c *Core) handleAnnounce(now time.Time, from wire.Endpoint, announce *wire.
 	announcement := replication.Announcement{
 		Cluster: announce.Cluster, Configuration: announce.FindLog(ids.DefaultLog),
 		ReadTime: c.getReadTime(announce.Nonce), IsHalted: announce.IsHalted,
+	}
+	if err := c.checkVersions(announce, !announcement.ReadTime.IsZero()); err != nil {
+		c.handleHalt(now, c.defaultReplica, err)
+		return
 	}
 	if announcement.Configuration != nil { // First, because it decides what the host does with the rest.
 		if c.startEvent(c.defaultReplica).HandleAnnouncement(now, announcement) {

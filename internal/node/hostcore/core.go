@@ -22,6 +22,7 @@
 //	drain.go      take them out of their commit sets before a stop
 //	removals.go   decide which to delete
 //	survey.go     tell witnesses that may have lost epochs what the host knows
+//	versions.go   stop a build that lacks the cluster's version
 //	job.go        the disk work of the life cycle, which the caller runs
 //
 // See journal/host-state-machine.md.
@@ -41,6 +42,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -131,6 +133,7 @@ func NewCore(options Options, logs []StoredLog, now time.Time) *Core {
 	c.incarnations, c.cluster = map[ids.LogID]ids.Incarnation{}, logs[0].Identity.ClusterRecord
 	c.pastRemovals = logs[0].pastRemovals
 	c.options.Replica.HostStartedAt, c.options.Replica.ArchiveSchedule = now, &archiver.Schedule{AuditSpacing: options.AuditSpacing}
+	c.options.Replica.Versions = cmp.Or(options.Replica.Versions, version.GetSupported())
 	c.monitor = quiescence.NewMonitor(now, c.activateReplica)
 	c.options.Replica.Monitor = c.monitor
 	c.options.Replica.CountContacts = func(now time.Time) int { return c.witnesses.CountContacts(now) }

@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -98,6 +99,7 @@ func (a *clusterAPI) handleGetProcess(selector logSelector, writer http.Response
 		selector.id = &found.Log // The rest of the status must be about the same log.
 	}
 	status := &admin.ProcessStatus{Name: a.name, MemoryBacked: a.isMemoryBacked, CertificateExpiry: a.self.GetCredentials().GetIdentity().NotAfter}
+	status.Build = new(version.GetBuild())
 	status.Protocol, status.IncompatiblePeers = wire.ProtocolVersion, transport.ListIncompatiblePeers(request.Context())
 	if configuration := a.self.GetConfiguration(); query.has("find_serial") && configuration != nil {
 		if getIdentity(request).Role != pki.RoleWitness {

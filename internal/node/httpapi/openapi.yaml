@@ -757,7 +757,7 @@ components:
           enum: [add_standby, remove_standby, resync_standby, add_witness, remove_witness, set_policy, set_member, trim,
                  request_switchover, pause_failover, set_database, revoke, grant_access, revoke_access,
                  trust_disks, allow_data_loss, trust_offsets,
-                 set_placement, delete_log, rebalance, drain_node]
+                 set_placement, delete_log, rebalance, drain_node, finalize_upgrade]
         request_id: {type: string, description: A unique string. A retry with the same one is applied once.}
         if_epoch: {type: integer, format: int64, description: Refuse the change unless this is the newest epoch.}
         reason: {type: string, description: Kept in the history.}
@@ -769,6 +769,8 @@ components:
         value: {type: string, description: "For set_policy and set_member. With drain_node, `cancel` ends the drain."}
         offset: {$ref: "#/components/schemas/Offset"}
         until: {type: string, format: date-time, description: "For pause_failover. Without it, failover resumes."}
+        cluster_version: {type: integer, description: For finalize_upgrade.}
+        skipped: {type: array, items: {type: string}, description: "For finalize_upgrade, the processes that are down."}
         database: {$ref: "#/components/schemas/Database"}
         revocation: {$ref: "#/components/schemas/Revocation"}
         grants: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Grant"}}
@@ -1024,9 +1026,19 @@ components:
         retained_bytes: {$ref: "#/components/schemas/OptionalInteger"}
         free_bytes: {$ref: "#/components/schemas/OptionalInteger"}
         certificate_expiry: {type: string, format: date-time}
+        build: {$ref: "#/components/schemas/Build"}
+    Build:
+      type: object
+      description: The binary of a process. Absent if the process is unreachable.
+      properties:
+        release: {type: string}
+        commit: {type: string}
+        modified: {type: boolean, description: The source had uncommitted changes.}
+        cluster_versions: {type: object, properties: {oldest: {type: integer}, newest: {type: integer}}}
     WitnessStatus:
       type: object
       properties:
+        build: {$ref: "#/components/schemas/Build"}
         name: {type: string}
         site: {type: string}
         address: {type: string}
@@ -1055,6 +1067,7 @@ components:
       properties:
         name: {type: string}
         certificate_expiry: {type: string, format: date-time}
+        build: {$ref: "#/components/schemas/Build"}
         protocol: {type: integer, description: The version of its protocol between nodes and witnesses. Absent up to version 5.}
         incompatible_peers: {type: object, additionalProperties: {type: integer}, description: The versions of the peers that it has refused for theirs.}
         clients: {type: array, items: {type: object}, description: "The last certificate of each client's name on each host."}

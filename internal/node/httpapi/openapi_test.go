@@ -18,6 +18,7 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -124,6 +125,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		"Grant": topology.Grant{}, "GrantList": admin.GrantList{}, "GrantedRights": admin.GrantedRights{},
 		"Database": topology.Database{}, "DatabaseStatus": admin.DatabaseStatus{},
 		"WitnessStatus": admin.WitnessStatus{}, "Finding": admin.Finding{}, "CheckReport": admin.CheckReport{},
+		"Build":         version.Build{},
 		"ProcessStatus": admin.ProcessStatus{}, "Point": ids.Point{}, "SegmentList": admin.SegmentList{}, "Digest": admin.Digest{},
 	}
 	for name, schema := range parseOpenAPI(t).Components.Schemas {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -19,6 +20,15 @@ func (n *Node) HandleCluster(cluster *topology.Cluster) {
 
 // GetCluster returns the cluster's record, which is empty until one is known. Each change gives another pointer.
 func (n *Node) GetCluster() *topology.Cluster { return n.cluster }
+
+// GetStoredMinVersion returns the minimum cluster version that the host's data directory enforces, or 0 for version.First.
+// It requires the replica of ids.DefaultLog.
+func (n *Node) GetStoredMinVersion() version.Cluster {
+	if stored := n.disk.storedIdentity.ClusterRecord; stored != nil && stored.GetMinVersion() > version.First {
+		return stored.GetMinVersion()
+	}
+	return 0
+}
 
 // GetView returns the newest records of the log and of the cluster that the node knows, or nil.
 func (n *Node) GetView() *topology.View { return n.view }

@@ -196,6 +196,7 @@ func (f *follower) makeAck(now time.Time) wire.Ack {
 		RelayAssignment: f.assignment,
 		IsYieldingDisk:  now.Before(node.disk.yieldingUntil),
 		IsDraining:      node.isDraining,
+		ClusterVersion:  node.cluster.ActiveVersion,
 	}
 }
 

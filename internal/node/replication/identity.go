@@ -14,6 +14,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
+	"github.com/epochlog/epochlog/internal/storage/minversion"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -61,6 +62,7 @@ type IdentityFile struct {
 	claim directoryClaim
 	// isLegacyFileGone is set once the metadata is durable, and the file that it replaces was removed.
 	isLegacyFileGone atomic.Bool
+	minVersionWriter minversion.Writer
 }
 
 // LoadIdentity reads the identities in store, and claims an unclaimed directory, whose ID is then newDisk. It refuses
@@ -156,6 +158,12 @@ func (f *IdentityFile) GetIdentity(log ids.LogID) (Identity, error) {
 
 // StoreIdentity durably replaces the identity of log. Concurrent calls share a write.
 func (f *IdentityFile) StoreIdentity(log ids.LogID, identity Identity) error {
+	if cluster := identity.ClusterRecord; cluster != nil {
+		if err := f.minVersionWriter.RaiseMinimum(f.store.GetFS(), f.store.GetDataDirectory(), cluster.GetMinVersion()); err != nil {
+			return err
+		}
+		f.store.GetMetadata().SetClusterVersion(cluster.GetActiveVersion())
+	}
 	return f.commit(wal.FormatLogKey(log), identity, wal.MetadataValues{})
 }
 

@@ -57,6 +57,10 @@ func (n *Node) adoptConfiguration(now time.Time, offered *topology.View) bool {
 	if previous != nil && next.ForcedTerm < previous.ForcedTerm {
 		return false
 	}
+	if err := n.versions.CheckMinimum(offered.GetRequiredVersion()); err != nil {
+		n.halt(now, err)
+		return false
+	}
 	n.Wake(now)
 	n.adoptRecords(offered)
 	if n.isRoleChange(previous, next) {

@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/quiescence"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -40,6 +41,8 @@ type Options struct {
 	Incarnation ids.Incarnation
 	// Cluster is the record that the host's replica of ids.DefaultLog has stored, or nil.
 	Cluster *topology.Cluster
+	// Versions are those of the build. The simulator sets others than version.GetSupported, which is the default.
+	Versions version.Range
 	// Disk is the result of IdentityFile.GetDiskID.
 	Disk ids.DiskID
 	// Identity is the result of IdentityFile.GetIdentity.
@@ -72,6 +75,7 @@ type Node struct {
 	boot          ids.BootID
 	incarnation   ids.Incarnation
 	diskID        ids.DiskID
+	versions      version.Range
 	peers         *authority.Peers
 	countContacts func(now time.Time) int
 	// exclusion is the argument of SetExclusion.
@@ -138,6 +142,7 @@ func NewNode(options Options, now time.Time) *Node {
 		boot:               options.Boot,
 		diskID:             cmp.Or(options.Identity.Disk, options.Disk),
 		incarnation:        options.Incarnation,
+		versions:           cmp.Or(options.Versions, version.GetSupported()),
 		cluster:            cluster,
 		view:               view,
 		peers:              authority.NewPeers(now, view),

@@ -69,7 +69,9 @@ func buildStatus(configuration *topology.View, replies replySet, now time.Time) 
 	status.addWitnesses(replies)
 	status.addPrimary(replies)
 	for index := range configuration.Members {
-		status.addMember(&configuration.Members[index], replies)
+		member := &configuration.Members[index]
+		status.addMember(member, replies)
+		status.Members[index].Build = status.findBuild(member.Name, member.Address)
 	}
 	slices.SortStableFunc(status.Members, func(left, right MemberStatus) int {
 		return cmp.Or(cmp.Compare(rankRole(left.Role), rankRole(right.Role)), cmp.Compare(left.Site, right.Site))
@@ -98,6 +100,7 @@ func rankRole(role topology.Role) int {
 func (s *Status) addWitnesses(replies replySet) {
 	for _, member := range s.Configuration.Witnesses {
 		entry := WitnessStatus{Name: member.Name, Site: member.Site, Address: member.Address, Learner: member.Learner}
+		entry.Build = s.findBuild(member.Name, member.Address)
 		var process *ProcessStatus
 		process, entry.Detail = replies.findProcess(member.Name, member.Address)
 		if process != nil && process.Witness != nil {

@@ -70,7 +70,7 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	if status.Bottleneck != nil {
 		summary += "; the commit latency is " + status.Bottleneck.String()
 	}
-	return gradeFindings(findings, summary)
+	return gradeFindings(findings, status.addReleases(summary))
 }
 
 // checkLog adds the risks that concern one log, and not the cluster.

@@ -96,6 +96,13 @@ func newRepeatedDeletion(request ChangeRequest) *Outcome {
 	return &Outcome{DryRun: request.DryRun, AlreadyDone: true}
 }
 
+// lacksReplies reports whether a process that the guards of change consider is unreachable.
+func lacksReplies(status *Status, change topology.Change) bool {
+	return slices.ContainsFunc(status.Members, func(member MemberStatus) bool { return !member.Reachable }) ||
+		change.Kind == topology.KindFinalizeUpgrade &&
+			slices.ContainsFunc(status.Witnesses, func(witness WitnessStatus) bool { return !witness.Reachable })
+}
+
 func (c *Client) guardChange(ctx context.Context, change topology.Change, planned witness.Result) (*Status, error) {
 	c.LearnConfiguration(planned.Previous)
 	if change.Kind == topology.KindRevoke {
@@ -110,7 +117,7 @@ func (c *Client) guardChange(ctx context.Context, change topology.Change, planne
 		status, err = c.collectStatus(ctx, isSufficient)
 	}
 	// A member that misses ReplyTimeout may only be busy, which is no reason to refuse.
-	if err == nil && slices.ContainsFunc(status.Members, func(member MemberStatus) bool { return !member.Reachable }) && isRefused(status, change, planned.Previous, planned.Current) {
+	if err == nil && lacksReplies(status, change) && isRefused(status, change, planned.Previous, planned.Current) {
 		retryCtx, cancel := context.WithTimeout(ctx, slowReplyTimeout+c.ReplyTimeout)
 		defer cancel()
 		retried, _ := c.collectStatusWithin(retryCtx, slowReplyTimeout, isSufficient) // Without it, the refusal stands.

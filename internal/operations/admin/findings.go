@@ -70,6 +70,7 @@ func diagnoseStatus(status *Status) []Finding {
 	findings.diagnoseIntents(status)
 	findings.diagnoseDrains(status)
 	findings.diagnoseMove(status)
+	findings.diagnoseUpgrade(status)
 	findings.diagnoseReusedOffsets(status)
 	findings.diagnoseMembers(status)
 	findings.diagnoseLatency(status)

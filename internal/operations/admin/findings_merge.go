@@ -18,6 +18,7 @@ var clusterCodes = []string{
 	"certificate_expiring", "context_outdated", "even_witnesses", "failover_paused", "few_witnesses", "no_witness_majority",
 	"witness_learner", "witness_not_voting", "witness_placement", "witness_unreachable",
 	"drain_blocked", "node_drained", "node_draining",
+	"release_mismatch", "upgrade_finalizing", "upgrade_unfinalized",
 }
 
 func isClusterFinding(finding Finding) bool { return slices.Contains(clusterCodes, finding.Code) }

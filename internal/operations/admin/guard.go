@@ -45,6 +45,9 @@ func findObstacle(status *Status, change topology.Change, previous, next *topolo
 	if change.Kind.IsOverride() {
 		return ""
 	}
+	if change.Kind == topology.KindFinalizeUpgrade {
+		return findFinalizationObstacle(status, change, previous)
+	}
 	if change.Kind == topology.KindRequestSwitchover {
 		return findSwitchoverObstacle(status, next)
 	}
@@ -63,6 +66,9 @@ func findObstacle(status *Status, change topology.Change, previous, next *topolo
 // isDecided reports whether a partial status already shows that the change is
 // safe and can be planned, so that a frozen process need not delay it.
 func isDecided(status *Status, change topology.Change, previous, next *topology.View) bool {
+	if change.Kind == topology.KindFinalizeUpgrade { // A skipped process may yet answer with an earlier build.
+		return previous.IsFinalizing()
+	}
 	return status.primary != nil && !change.Kind.IsOverride() && countSpareMembers(status, next) >= 0 && findObstacle(status, change, previous, next) == "" &&
 		hasFullEvidence(status, previous, change)
 }

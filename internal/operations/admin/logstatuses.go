@@ -187,7 +187,7 @@ func (c *Client) buildLogStatus(cluster *Status, processes map[string]indexedPro
 func (p indexedProcess) extractStatus(id ids.LogID, shared *ProcessStatus) *ProcessStatus {
 	shared = cmp.Or(shared, &ProcessStatus{Protocol: wire.ProtocolVersion})
 	status := &ProcessStatus{
-		Name: p.Name, CertificateExpiry: shared.CertificateExpiry, MemoryBacked: shared.MemoryBacked,
+		Name: p.Name, CertificateExpiry: shared.CertificateExpiry, MemoryBacked: shared.MemoryBacked, Build: shared.Build,
 		Protocol: shared.Protocol, IncompatiblePeers: shared.IncompatiblePeers, ReplicaFailure: p.failures[id],
 	}
 	if report := p.reports[id]; report != nil && report.Detail != nil {

@@ -146,7 +146,7 @@ func checkLogs(statuses *LogStatuses, options CheckOptions) CheckReport {
 		merger.addFindings(status, reports[index].Findings)
 		names = append(names, status.Log)
 	}
-	return gradeFindings(merger.listFindings(), "writes are accepted by "+describeLogs(names))
+	return gradeFindings(merger.listFindings(), statuses.Logs[0].addReleases("writes are accepted by "+describeLogs(names)))
 }
 
 func buildOverview(cluster *Status, statuses *LogStatuses) *Overview {

@@ -108,6 +108,8 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 		plan.describeRevocation()
 	case topology.KindGrantAccess, topology.KindRevokeAccess:
 		plan.describeGrants()
+	case topology.KindFinalizeUpgrade:
+		plan.describeFinalization()
 	case topology.KindTrustOffsets:
 		plan.addRisk("a writer that still has state from records that were lost can pass a conditional append that names only an offset")
 	case topology.KindPauseFailover:

@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -42,6 +43,8 @@ type ProcessStatus struct {
 	Witness *witness.Status `json:"witness,omitempty"`
 	// LogMove is set by the witnesses' leader.
 	LogMove
+	// Build is nil up to release 0.3.0.
+	Build *version.Build `json:"build,omitempty"`
 	// Protocol is the version that the process speaks with nodes and witnesses. It is 0 up to version 5.
 	Protocol int `json:"protocol,omitempty"`
 	// IncompatiblePeers holds, by name, the versions of the peers that it has refused for theirs.
@@ -156,6 +159,8 @@ type MemberStatus struct {
 	RetainedBytes         *int64    `json:"retained_bytes"`
 	FreeBytes             *int64    `json:"free_bytes"`
 	CertificateExpiry     time.Time `json:"certificate_expiry,omitzero"`
+	// Build is nil unless the process has reported one.
+	Build *version.Build `json:"build,omitempty"`
 
 	// node is the member's own report, or nil.
 	node            *wire.NodeStatus
@@ -178,6 +183,8 @@ type WitnessStatus struct {
 	// Detail says why the witness is unreachable, or what it waits for.
 	Detail            string    `json:"detail,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+	// Build is nil unless the process has reported one.
+	Build *version.Build `json:"build,omitempty"`
 
 	// report is the witness's own report, or nil.
 	report *witness.Status

@@ -146,6 +146,8 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 		return assessRemoval(status, change.Name, committed)
 	case topology.KindAddWitness:
 		return assessNewWitness(status, change.Witness.Name)
+	case topology.KindFinalizeUpgrade:
+		return assessFinalization(status, change.Version)
 	case topology.KindRebalance:
 		if status.Configuration.IsRebalancing && committed.IsRebalancing {
 			return newPending("the witnesses to finish the rebalance")

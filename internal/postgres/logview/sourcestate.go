@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // AsyncDefault is a default of synchronous_commit that does not wait, or a period in which there may have been one.
@@ -53,6 +54,7 @@ const sectionStateIndex = 2
 // Its record follows the first WAL of each section. While the state differs from that one,
 // each append ends with another such record. So a reader needs only the log's end and one more record.
 type SourceState struct {
+	version.RehearsalSourceState
 	// Host is the server's address, from identifyHost.
 	Host string `json:"host"`
 	// Timeline is the server's, which is later than the log's until its first WAL is saved. Before version 6 it is 0.

@@ -12,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -120,6 +121,7 @@ func (d duty) receiveWAL(ctx context.Context, replica Replica, reports *reporter
 		LogName: d.logName, Logger: logger,
 	}
 	r := &receiver{options: options, log: embeddedLog{replica}, reports: reports, stallTimeout: d.timeout, isCompressing: d.isCompressing}
+	r.getClusterVersion = func() version.Cluster { return replica.GetConfiguration().GetActiveVersion() }
 	for ctx.Err() == nil {
 		r.noteFailure(r.run(ctx, d.listDSNs()...), 0)
 		wait.Sleep(ctx, permanentRetryDelay)

@@ -23,6 +23,7 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -66,6 +67,8 @@ type receiver struct {
 	stallTimeout time.Duration
 	// isCompressing is set in the log's primary, whose host sends every copy of the WAL.
 	isCompressing bool
+	// getClusterVersion is nil in a client, which writes its oldest records.
+	getClusterVersion func() version.Cluster
 	// isAsyncAccepted is true if the operator has accepted commits that do not wait.
 	isAsyncAccepted bool
 	// lastProblem is the latest logged failure, which is not logged again.
@@ -229,6 +232,9 @@ func (r *receiver) runSession(ctx context.Context, source *pgserver.Server) erro
 	state.Host, state.User, state.AcceptedNames = pgserver.IdentifyHost(source.Host), source.Host.GetUser(), r.options.AcceptedNames
 	state.ApplicationName, state.Timeline = r.options.ApplicationName, source.Flushed.Timeline
 	state.Successors, state.IsCommitRetained = nil, true
+	if r.getClusterVersion != nil && version.GateRehearsalSourceState.IsOpen(r.getClusterVersion()) {
+		state.SetRehearsal(uint64(r.getClusterVersion()))
+	}
 	current, err := source.ReadSettings(setupCtx)
 	if err != nil {
 		return err

@@ -99,6 +99,9 @@ var viewRules = map[Kind]rule[View]{
 
 	KindDropHold: {OriginPrimary, dropHold},
 
+	KindFinalizeUpgrade: {OriginOperator, finalizeUpgrade},
+	KindActivateVersion: {OriginWitness, activateVersion},
+
 	KindCancelRetirement: {OriginWitness, cancelRetirement},
 	KindFinishRebalance:  {OriginWitness, finishRebalance},
 	KindFailover:         {OriginWitness, failOver},
@@ -140,6 +143,7 @@ func Apply(current *View, change Change) (*View, error) {
 	next.markReusedOffsets(&current.Configuration, change)
 	next.markChangedWindows(&current.Configuration)
 	next.carryBaseline(&current.Configuration, change.Kind)
+	next.markRecordVersion()
 	if err := next.advanceCluster(&current.Cluster, change.Kind); err != nil {
 		return nil, err
 	}
@@ -168,6 +172,8 @@ func (c *Configuration) refuseClusterChange(kind Kind) error {
 // IsClusterWide reports whether the change applies only to ids.DefaultLog, because it concerns what all logs share.
 func (c *Change) IsClusterWide() bool {
 	switch c.Kind {
+	case KindFinalizeUpgrade, KindActivateVersion:
+		return true
 	case KindAddWitness, KindRemoveWitness, KindPromoteWitness, KindReadmitWitness, KindPauseFailover, KindRevoke, KindDrainNode,
 		KindRebalance, KindFinishRebalance, KindFinishDrain, KindAdoptLogs, KindAbandonEpochs, KindGrantAccess, KindRevokeAccess:
 		return true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // Kind names a kind of change.
@@ -62,6 +63,8 @@ const (
 	KindAllowDataLoss Kind = "allow_data_loss"
 	// KindTrustOffsets clears ReusedOffset: no writer has state from records that were given up.
 	KindTrustOffsets Kind = "trust_offsets"
+	// KindFinalizeUpgrade orders every process to raise its minimum cluster version to Version. Nothing waits for those in Skipped.
+	KindFinalizeUpgrade Kind = "finalize_upgrade"
 )
 
 // Changes that only the primary, named in Proposer, proposes.
@@ -130,6 +133,8 @@ const (
 	KindCancelRetirement Kind = "cancel_retirement"
 	// KindFinishRebalance clears Cluster.IsRebalancing.
 	KindFinishRebalance Kind = "finish_rebalance"
+	// KindActivateVersion activates the version of KindFinalizeUpgrade, which every process has stored.
+	KindActivateVersion Kind = "activate_version"
 	// KindPromoteWitness gives the learner Witness.ID a vote.
 	KindPromoteWitness Kind = "promote_witness"
 	// KindReadmitWitness makes Witness.ID, whose disk is empty, a learner under
@@ -200,6 +205,9 @@ type Change struct {
 
 	// Boot is set for KindDrainNode by the witness that collects the node's status.
 	Boot ids.BootID `json:"boot,omitempty"`
+
+	Version version.Cluster `json:"cluster_version,omitempty"`
+	Skipped []string        `json:"skipped,omitempty"`
 
 	// IsMerged is Archive.IsSuspectedMerged.
 	IsMerged bool `json:"merged,omitempty"`

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // DefaultFailureTimeout is the FailureTimeout of a new cluster.
@@ -37,6 +38,11 @@ type Cluster struct {
 	WitnessRemovedAt time.Time `json:"witness_removed_at,omitzero"`
 	// WitnessKey verifies the endorsements of witnesses. It is empty until their first change.
 	WitnessKey ed25519.PublicKey `json:"witness_key,omitempty"`
+	// ActiveVersion is 0 in a record from before cluster versions. Use GetActiveVersion.
+	ActiveVersion version.Cluster `json:"active_version,omitempty"`
+	// MinVersion and SkippedProcesses, which is never modified, are set between the two phases of a finalization. Use GetMinVersion.
+	MinVersion       version.Cluster `json:"min_version,omitempty"`
+	SkippedProcesses []string        `json:"skipped_processes,omitempty"`
 }
 
 // Node is a data node, whichever logs it is a member of.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // Configuration is the record of one log at one of its epochs. It is immutable once built:
@@ -64,6 +65,9 @@ type Configuration struct {
 	EpochClockOffset ids.Epoch `json:"epoch_clock_offset,omitempty"`
 	// IsAdoption is true if this epoch continues one that the witnesses had lost. Another lost epoch may have its number.
 	IsAdoption bool `json:"is_adoption,omitempty"`
+	// RecordVersion is the cluster version at which this record was written, or 0 for version.First.
+	RecordVersion version.Cluster `json:"record_version,omitempty"`
+	version.RehearsalConfiguration
 	// NextID is the next unused member ID. The witnesses take their IDs from that of ids.DefaultLog.
 	NextID uint64 `json:"next_id"`
 }

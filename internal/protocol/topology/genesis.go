@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // NewGenesis returns the records of the cluster and of ids.DefaultLog at epoch 1, and assigns every ID. The
@@ -18,7 +19,7 @@ func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, po
 		return nil, err
 	}
 	genesis := &View{
-		Cluster{ClusterID: cluster, ClusterEpoch: 1, FailureTimeout: DefaultFailureTimeout},
+		Cluster{ClusterID: cluster, ClusterEpoch: 1, FailureTimeout: DefaultFailureTimeout, ActiveVersion: version.Newest},
 		Configuration{Cluster: cluster, Epoch: 1, Policy: policy, LogKind: LogKindRecords, NextID: 1},
 	}
 	for _, member := range members {

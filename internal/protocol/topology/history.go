@@ -114,6 +114,14 @@ func summarizeChange(previous, current *View, change Change) string {
 		return fmt.Sprintf("trimmed history before offset %d", change.Offset)
 	case KindSetLogKind:
 		return fmt.Sprintf("set the log's kind to %s", change.LogKind)
+	case KindFinalizeUpgrade:
+		summary := fmt.Sprintf("raised the minimum cluster version to %d", current.MinVersion)
+		if len(current.SkippedProcesses) > 0 {
+			summary += ", without waiting for " + strings.Join(current.SkippedProcesses, ", ")
+		}
+		return summary
+	case KindActivateVersion:
+		return fmt.Sprintf("activated cluster version %d", current.ActiveVersion)
 	case KindTrustOffsets:
 		return "trusted bare offsets in conditional appends again"
 	case KindPauseFailover:

@@ -145,6 +145,7 @@ func CreateLog(cluster *Cluster, defaultConfiguration *Configuration, change Cha
 	}
 	created.Placement.HomeSite = cmp.Or(change.Placement.HomeSite, created.Members[0].Site)
 	created.initializeBaseline()
+	created.markRecordVersion()
 	return created, nil
 }
 

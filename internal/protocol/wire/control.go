@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // Peer is the authenticated sender of a Control message. A reply is a Control
@@ -95,6 +96,8 @@ type ProbeReply struct {
 	HasMoreUnfitLogs bool `json:"has_more_unfit_logs,omitempty"`
 	// IsDraining is true while the host is about to stop, so that it should get no new replica or role.
 	IsDraining bool `json:"draining,omitempty"`
+	// MinVersion is the minimum cluster version that the host has stored, or 0 for version.First.
+	MinVersion version.Cluster `json:"min_version,omitempty"`
 	// SavedVersion and Saved are set by SavedOffsets.FillReply.
 	SavedVersion SavedVersion  `json:"saved_version,omitempty"`
 	Saved        []SavedOffset `json:"saved,omitempty"`

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// ProtocolVersion changes when older nodes or witnesses can no longer be understood.
+	// ProtocolVersion is spoken by nodes and witnesses. It no longer changes: a cluster version gates each later change.
 	ProtocolVersion = 6
-	// ClientProtocolVersion does so for clients, which an upgrade of the cluster need not replace.
+	// ClientProtocolVersion is spoken by clients, which an upgrade of the cluster need not replace.
 	ClientProtocolVersion = 2
 	// FrameHeaderSize is the encoded size of a frame's length and type.
 	FrameHeaderSize = 5

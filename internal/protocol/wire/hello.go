@@ -1,8 +1,11 @@
 package wire
 
 import (
+	"cmp"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // Service selects what a connection carries.
@@ -40,10 +43,17 @@ type Hello struct {
 	Protocol int           `json:"protocol"`
 	Cluster  ids.ClusterID `json:"cluster"`
 	Service  Service       `json:"service"`
+	// Versions are the cluster versions that a dialing node or witness accepts on this connection. Use GetVersions.
+	Versions version.Range `json:"versions,omitzero"`
 	// LogKind is set by a client that writes only to a log of that kind.
 	LogKind topology.LogKind `json:"log_kind,omitempty"`
 	// Address is where a dialing node or witness accepts connections.
 	Address string `json:"address,omitempty"`
+}
+
+// GetVersions returns version.First for a Hello that names none.
+func (h *Hello) GetVersions() version.Range {
+	return cmp.Or(h.Versions, version.NewRange(version.First))
 }
 
 // AppendFrame implements Message.

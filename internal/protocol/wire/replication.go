@@ -1,11 +1,13 @@
 package wire
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // Stamp is a reading of one process's monotonic clock, as time since it
@@ -170,11 +172,21 @@ type Ack struct {
 	ArrivingBytes int64 `json:"arriving_bytes,omitempty"`
 	// IsDraining is true while the standby wants to be in no commit set.
 	IsDraining bool `json:"draining,omitempty"`
+	// ClusterVersion is the one at which AppendFrame writes. It is not sent.
+	ClusterVersion version.Cluster `json:"-"`
+}
+
+// appendHeader starts the body with a zero byte under version.GateRehearsalAck. An earlier build refuses that.
+func (a *Ack) appendHeader(buffer []byte) []byte {
+	if version.GateRehearsalAck.IsOpen(a.ClusterVersion) {
+		return appendFields(append(appendFrameHeader(buffer, TypeAck, 1+ackFixedBytes), 0, ackFixedBytes-1), uint64(a.Log))
+	}
+	return appendBinaryHeader(buffer, TypeAck, ackFixedBytes, 0, a.Log)
 }
 
 // AppendFrame implements Message.
 func (a *Ack) AppendFrame(buffer []byte) []byte {
-	return appendFields(appendBinaryHeader(buffer, TypeAck, ackFixedBytes, 0, a.Log),
+	return appendFields(a.appendHeader(buffer),
 		uint64(a.Stamp), uint64(a.Echo),
 		uint64(a.First.Position), uint64(a.First.Offset),
 		uint64(a.Received.Position), uint64(a.Received.Offset),
@@ -184,6 +196,9 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 }
 
 func (d *LinkDecoder) parseAck(body []byte) (*Ack, error) {
+	if version.GateRehearsalAck.IsReadable() {
+		body = bytes.TrimPrefix(body, []byte{0})
+	}
 	fields, _, err := splitBinaryBody("ack", body, ackFixedBytes)
 	d.ack = Ack{
 		Log:       ids.LogID(fields.ReadUint64()),

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -63,6 +64,8 @@ type Metadata struct {
 	loadError error
 	// growthBytes is the size of the records that this process has appended to the file.
 	growthBytes atomic.Int64
+	// clusterVersion is the version.Cluster at which it writes.
+	clusterVersion atomic.Uint32
 
 	// writeMutex serializes the writes, and guards the next four fields.
 	writeMutex   sync.Mutex
@@ -106,7 +109,7 @@ func readMetadata(fileSystem vfs.FS, path string) (values MetadataValues, nextSe
 		return MetadataValues{}, 0, err
 	}
 	for offset := 0; offset < len(data); offset += vfs.MinBlockSize {
-		body, err := envelope.Parse(data[offset:], MetadataFormatVersion)
+		body, err := envelope.Parse(data[offset:], getMetadataVersion(version.Newest))
 		if errors.Is(err, envelope.ErrCorrupt) {
 			continue
 		}
@@ -147,6 +150,17 @@ func (v MetadataValues) apply(changes MetadataValues) {
 }
 
 func (m *Metadata) getPath() string { return filepath.Join(m.dataDirectory, MetadataName) }
+
+// SetClusterVersion selects the format of later writes. Until then, it is the oldest.
+func (m *Metadata) SetClusterVersion(active version.Cluster) { m.clusterVersion.Store(uint32(active)) }
+
+// getMetadataVersion returns the format version that is written at the cluster version active.
+func getMetadataVersion(active version.Cluster) uint32 {
+	if version.GateRehearsalMetadata.IsOpen(active) {
+		return MetadataFormatVersion + 1
+	}
+	return MetadataFormatVersion
+}
 
 // GetLoadError returns fs.ErrNotExist or envelope.ErrCorrupt if the store was opened without its metadata. The first Commit replaces that file.
 func (m *Metadata) GetLoadError() error { return m.loadError }
@@ -253,6 +267,7 @@ func (m *Metadata) takeRecord(isSnapshot bool) (data []byte, changeCount uint64,
 	m.nextSequence++
 
 	body, err := json.Marshal(next)
+	formatVersion := getMetadataVersion(version.Cluster(m.clusterVersion.Load()))
 	padded := make([]byte, 0, roundUp(int64(envelope.HeaderSize+len(body)), m.blockSize))
-	return bytes.Repeat(envelope.Append(padded, MetadataFormatVersion, body)[:cap(padded)], 2), changeCount, err
+	return bytes.Repeat(envelope.Append(padded, formatVersion, body)[:cap(padded)], 2), changeCount, err
 }

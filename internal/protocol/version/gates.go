@@ -1,0 +1,46 @@
+package version
+
+const (
+	// release is the number of this release, and the first heading of CHANGELOG.md.
+	release = "0.4.0"
+	// releaseVersion is the newest cluster version of this release.
+	releaseVersion Cluster = 1
+	// LastFrozen is the newest cluster version that a published release supports. The encodings up to it never change.
+	LastFrozen Cluster = 0
+)
+
+// Gate names one difference between the encodings of two cluster versions.
+type Gate int
+
+// The gates. Delete one, and the older form's writer, once no build supports the version before it.
+const (
+	// The rehearsal gates belong to the build tag nextversion; see rehearsal.go.
+	GateRehearsalAck Gate = iota
+	GateRehearsalConfiguration
+	GateRehearsalCommand
+	GateRehearsalMetadata
+	GateRehearsalSourceState
+)
+
+// Definition is a row of Gates.
+type Definition struct {
+	// Since is the first cluster version at which the new form is written.
+	Since Cluster
+	// Additions names the fields and constants of the new form, as test/encodings lists them.
+	Additions []string
+}
+
+// Gates is the only table of gates.
+var Gates = [...]Definition{
+	GateRehearsalAck:           {Since: rehearsalVersion},
+	GateRehearsalConfiguration: {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalConfiguration.rehearsal_epoch"}},
+	GateRehearsalCommand:       {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalCommand.rehearsal_term"}},
+	GateRehearsalMetadata:      {Since: rehearsalVersion},
+	GateRehearsalSourceState:   {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalSourceState.rehearsal_version"}},
+}
+
+// IsOpen reports whether a writer uses the new form while the cluster version active is in effect.
+func (g Gate) IsOpen(active Cluster) bool { return min(active, Newest) >= Gates[g].Since }
+
+// IsReadable reports whether this build accepts the new form.
+func (g Gate) IsReadable() bool { return g.IsOpen(Newest) }
