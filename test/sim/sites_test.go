@@ -202,6 +202,43 @@ func TestRaisedSyncSitesSavesNothingBeforeTheSwapIsCommitted(t *testing.T) {
 	})
 }
 
+// site0 has enough copies by their count, and the new replica is the only other site that can have the history.
+func TestMoveKeepsTheHistoryInTwoSites(t *testing.T) {
+	runSiteScenario(t, func(p *parameters) {
+		keepHistory(p)
+		p.nodeSites, p.policy.SyncStandbys = []int{0, 0, 0, 1, 1, 1}, 1
+	}, func(c *scenario) {
+		lab := c.startNamedLog("lab", "site0=3,site1=1")
+		c.runFor(10 * time.Second)
+		source := lab.getNewest().FindMember(lab.getNewest().CommitSet[1].Member).Name
+		for _, h := range c.listHosts(kindNode)[3:] {
+			if h.Name != source {
+				h.bytesPerSecond = 20 << 10
+			}
+		}
+		c.removeStandby(c.findHost(source))
+		c.waitFor("the replica has moved", func() bool { return lab.getNewest().FindMemberByName(source) == nil })
+		c.require(c.counts["member left its log in several sites"] > 0, "the copies were not checked")
+	})
+}
+
+func TestRaisedSyncSitesSpreadsAnAutomaticPlacement(t *testing.T) {
+	runScenario(t, func(p *parameters) {
+		useLightLoad(p)
+		p.nodeSites, p.remoteLatency = []int{0, 0, 0, 1, 1, 2, 0}, time.Millisecond
+	}, func(c *scenario) {
+		lab := c.startNamedLog("lab", "auto")
+		c.require(len(lab.getNewest().Members) == 6, "the replicas are %v", lab.getNewest().Members)
+		c.setPolicy("sync_sites", "2")
+		lab.setPolicy("sync_sites", "2")
+		c.waitFor("site0 and site1 have two replicas each", func() bool {
+			members := lab.getNewest().Members
+			return len(members) == 5 && len(selectElements(members, func(member topology.Member) bool { return member.Site == "site0" })) == 2
+		})
+		c.loseSite(0, siteLosses["disks"])()
+	})
+}
+
 func TestSwitchoverWithinTheSiteKeepsTheOnlyRemoteStandby(t *testing.T) {
 	runSiteScenario(t, func(p *parameters) { p.policy.SyncStandbys = 1 }, func(c *scenario) {
 		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover, Name: "n2"})

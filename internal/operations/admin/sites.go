@@ -78,7 +78,7 @@ func CheckSiteLoss(configuration *topology.View) []Finding {
 func (p planner) describeSyncSites() {
 	switch previous, next := p.previous.Policy.GetSyncSites(), p.next.Policy.GetSyncSites(); {
 	case next < previous:
-		p.addRisk("a write is saved in %d sites instead of %d, so the loss of fewer sites can lose it", next, previous)
+		p.addRisk("a write is saved in %d of the sites instead of %d, and is lost if those are", next, previous)
 	case next > previous:
 		p.addNote("every write waits for %d sites; older records are as safe once this command has finished waiting", next)
 		if placed := p.next.GetPlacement(); !placed.IsAll && len(placed.Replicas) == 0 {

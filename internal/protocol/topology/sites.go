@@ -68,7 +68,11 @@ func (c *Configuration) ListMemberSites(matches func(*Member) bool) (sites SiteS
 }
 
 // ListProcessSites returns the sites of the processes that have a boot ID. Each must be of a member.
-func (c *Configuration) ListProcessSites(processes []Process) (sites SiteSet) {
+func (c *Configuration) ListProcessSites(processes []Process) SiteSet {
+	return c.addProcessSites(nil, processes)
+}
+
+func (c *Configuration) addProcessSites(sites SiteSet, processes []Process) SiteSet {
 	for _, process := range processes {
 		if process.Boot != "" {
 			sites = sites.With(c.FindMember(process.Member).Site)
@@ -80,7 +84,8 @@ func (c *Configuration) ListProcessSites(processes []Process) (sites SiteSet) {
 // LacksSyncSites reports whether the commit set spans too few sites. Nothing is saved in such an epoch. It follows only
 // an appointment from disks, or a higher sync_sites: Apply accepts no other commit set that does.
 func (c *Configuration) LacksSyncSites() bool {
-	return c.Policy.SyncSites > 1 && len(c.ListProcessSites(c.CommitSet)) < c.Policy.SyncSites
+	var buffer [4]string // A primary calls this at each tick.
+	return c.Policy.SyncSites > 1 && len(c.addProcessSites(buffer[:0], c.CommitSet)) < c.Policy.SyncSites
 }
 
 // CanFillCommitSet reports whether the members that match are enough for sync_standbys and sync_sites.
