@@ -99,9 +99,9 @@ var siteLosses = map[string]func(c *scenario, lost []*host) (restore func()){
 	},
 }
 
-// loseSite requires that every log saves again within failure_timeout + 1 s, after at most one swap.
+// loseSite requires that every log saves again within failure_timeout + 1 s.
 func (c *scenario) loseSite(site int, lose func(*scenario, []*host) func()) (restore func()) {
-	lostAt, swapCount := c.now, c.counts["epoch: set_commit_set"]
+	lostAt := c.now
 	restore = lose(c, c.listSite(site))
 	c.waitUntil(checkScenario, c.getCluster().FailureTimeout+time.Second, time.Millisecond, func() string {
 		return c.findProblem(func(log *logSimulation) string {
@@ -112,34 +112,34 @@ func (c *scenario) loseSite(site int, lose func(*scenario, []*host) func()) (res
 		})
 	})
 	c.trace(nil, "every log saves again after %v", c.now-lostAt)
-	swapCount = c.counts["epoch: set_commit_set"] - swapCount
-	c.require(swapCount <= len(c.logs), "%d logs made %d swaps", len(c.logs), swapCount)
 	return restore
 }
 
+// The first seed loses the primaries' site. Further seeds take the sites in turn.
 func TestEveryLogSavesSoonAfterTheLossOfAnySite(t *testing.T) {
 	for name, lose := range siteLosses {
-		for site := range 3 {
-			t.Run(fmt.Sprint(name, "/site", site), func(t *testing.T) {
-				runSiteScenario(t, func(p *parameters) {
-					useLightLoad(p)
-					p.failureTimeout = []time.Duration{time.Second, 2 * time.Second, time.Second}[site]
-				}, func(c *scenario) {
-					lab := c.startNamedLog("lab", "site0=2,site1=2,site2=1")
-					logs := []*scenario{c, lab, c.startNamedLog("ward", "auto", oneSyncStandby)}
-					c.runFor(time.Second)
-					restore := c.loseSite(site, lose)
-					c.runFor(2 * time.Second)
-					returnedAt := c.now
-					restore()
-					c.runFor(6 * time.Second)
-					for _, log := range logs {
-						pause := log.measureWorstPause(returnedAt)
-						c.require(pause <= maxPause, "the return of the site paused %v for %v", log.logSimulation, pause)
-					}
-				})
+		t.Run(name, func(t *testing.T) {
+			runSiteScenario(t, useLightLoad, func(c *scenario) {
+				lab := c.startNamedLog("lab", "site0=2,site1=2,site2=1")
+				logs := []*scenario{c, lab, c.startNamedLog("ward", "auto", oneSyncStandby)}
+				if c.seed%2 == 1 {
+					c.setPolicy("failure_timeout", "1s")
+				}
+				c.runFor(time.Second)
+				swapCount := c.counts["epoch: set_commit_set"]
+				restore := c.loseSite(int(c.seed+2)%3, lose)
+				swapCount = c.counts["epoch: set_commit_set"] - swapCount
+				c.require(swapCount <= len(logs), "%d logs made %d swaps", len(logs), swapCount)
+				c.runFor(2 * time.Second)
+				returnedAt := c.now
+				restore()
+				c.runFor(6 * time.Second)
+				for _, log := range logs {
+					pause := log.measureWorstPause(returnedAt)
+					c.require(pause <= maxPause, "the return of the site paused %v for %v", log.logSimulation, pause)
+				}
 			})
-		}
+		})
 	}
 }
 

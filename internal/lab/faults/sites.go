@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/history"
@@ -58,11 +57,11 @@ func (e *episode) loseSite(ctx context.Context) error {
 	if cluster.Policy.SyncSites <= 1 || cluster.Policy.FindIndispensableSite(counts) != "" || len(others) < cluster.GetMajority() {
 		return nil
 	}
-	loss, start := pickElement(e.random, []SiteLoss{SiteKilled, SiteFrozen, SiteCutOff, SiteWiped}), time.Now()
+	loss := pickElement(e.random, []SiteLoss{SiteKilled, SiteFrozen, SiteCutOff, SiteWiped})
 	e.Log("  %s site %s", loss, site)
 	if err := e.LoseSite(ctx, site, loss); err != nil {
 		return err
 	}
-	e.Log("  every log has saved without it within %v; bring it back", time.Since(start).Round(time.Millisecond))
+	e.Log("  every log has saved without it; bring it back")
 	return e.RestoreAll()
 }

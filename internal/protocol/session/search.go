@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/backoff"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -143,7 +142,7 @@ func (s *Session) extendSearch(now time.Time, view *View, watcherCount int, isSt
 		}
 	}
 	// The earlier successors may be silent with the primary's whole site, and passing over each would outlast the failover.
-	remote, hasRemote := view.findRemoteSuccessor()
+	remote, hasRemote := view.FindRemoteSuccessor()
 	if hasRemote && isStalled && s.isPrimarySilent(now, view) && s.findLink(remote.Name) == nil && s.mayDial(now, view, remote.Name) {
 		s.openLink(remote, now, view)
 	}
@@ -184,16 +183,6 @@ func (s *Session) isPrimarySilent(now time.Time, view *View) bool {
 func (s *Session) mayDial(now time.Time, view *View, name string) bool {
 	failed := s.search.failures[name]
 	return failed.isNonMember && view.HasMember(name) || s.hasPassed(now, failed.redialTime)
-}
-
-// findRemoteSuccessor returns the first synchronous standby outside the primary's site.
-func (v *View) findRemoteSuccessor() (wire.Endpoint, bool) {
-	for _, member := range v.Members {
-		if member.Role == topology.RoleSync && member.Site != v.Members[0].Site {
-			return member.Endpoint, true
-		}
-	}
-	return wire.Endpoint{}, false
 }
 
 // NodeCertificateError is a rejection of one node's certificate, which says nothing about the nodes that are down.

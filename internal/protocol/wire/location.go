@@ -31,8 +31,8 @@ type Locate struct {
 func (l *Locate) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeLocate, l) }
 
 // Location answers every outstanding Locate of its link. It is also sent
-// when the term, the first successor or the switchover target changes: by any
-// node that holds a Locate, and unasked by the old and the new primary. Every
+// when the term, the first successor, the first in another site or the switchover target changes:
+// by any node that holds a Locate, and unasked by the old and the new primary. Every
 // node sends it unasked, within seconds, when a node or witness is added.
 //
 // A link hears only of its own log. A connection's first link, which is all that a released
@@ -125,7 +125,22 @@ type Bounds struct {
 // AppendFrame implements Message.
 func (b *Bounds) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeBounds, b) }
 
-// HasNewSuccessor reports whether l comes from the primary, and its first standby is not that of previous.
+// HasNewSuccessor reports whether l comes from the primary, and its first standby or its FindRemoteSuccessor is not that of previous.
 func (l *Location) HasNewSuccessor(previous *Location) bool {
-	return l.IsPrimary && len(l.Members) > 1 && (len(previous.Members) < 2 || l.Members[1].Endpoint != previous.Members[1].Endpoint)
+	if !l.IsPrimary || len(l.Members) < 2 {
+		return false
+	}
+	remote, _ := l.FindRemoteSuccessor()
+	previousRemote, _ := previous.FindRemoteSuccessor()
+	return len(previous.Members) < 2 || l.Members[1].Endpoint != previous.Members[1].Endpoint || remote != previousRemote
+}
+
+// FindRemoteSuccessor returns the first synchronous standby outside the primary's site.
+func (l *Location) FindRemoteSuccessor() (Endpoint, bool) {
+	for _, member := range l.Members {
+		if member.Role == topology.RoleSync && member.Site != l.Members[0].Site {
+			return member.Endpoint, true
+		}
+	}
+	return Endpoint{}, false
 }
