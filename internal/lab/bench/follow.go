@@ -42,7 +42,7 @@ func (t *LogTarget) Follow(ctx context.Context, from uint64, visit func(uint64, 
 	f.readers, ctx = errgroup.WithContext(ctx)
 	isDue := make(chan struct{})
 	close(isDue)
-	f.startRange(ctx, from, 1, isDue)
+	f.startRange(ctx, from, max(1, t.firstRangeCount), isDue)
 	return f.readers.Wait()
 }
 

@@ -51,5 +51,6 @@ func (t *logsTarget) Connect(ctx context.Context, index int) (Writer, error) {
 
 // GetSource implements MultiLogTarget.
 func (t *logsTarget) GetSource(logIndex int) Source {
-	return &LogTarget{ReadOptions: t.ReadOptions, root: t.root.Log(GetLogName(logIndex))}
+	recordBytes := max(t.options.Size.getMaxBytes(), int(t.options.Bursts.Size), 1<<10)
+	return &LogTarget{ReadOptions: t.ReadOptions, root: t.root.Log(GetLogName(logIndex)), firstRangeCount: uint64(rangeBytes / recordBytes)}
 }

@@ -17,6 +17,8 @@ type LogTarget struct {
 	// The Writers with an index below sharingCount use the shared clients.
 	shared       []*client.Client
 	sharingCount int
+	// firstRangeCount is the number of records in the first range of Follow, or 0 for 1. Each range costs a TLS handshake.
+	firstRangeCount uint64
 }
 
 // NewLogTarget returns a LogTarget, which the caller must close.
