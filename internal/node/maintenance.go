@@ -2,6 +2,8 @@ package node
 
 import (
 	"errors"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/clock"
@@ -21,6 +23,8 @@ const (
 	maintenanceErrorInterval = 10 * time.Second
 	// defaultIdleLogTimeout is how long an unchanged log keeps its files open.
 	defaultIdleLogTimeout = 10 * time.Second
+	// minReleasedLogCount suspended logs have left enough buffers to be worth a collection.
+	minReleasedLogCount = 64
 )
 
 // noteLogChanges wakes the maintenance if the log has changed. Only the committer calls it.
@@ -34,6 +38,7 @@ func (r *Replica) noteLogChanges(now time.Time) {
 
 func (h *Host) runMaintenance() {
 	var loggedAt time.Time
+	var activity activityPeak
 	for pause := time.Duration(0); wait.Sleep(h.lifetime, pause) == nil; {
 		if pause == idleMaintenancePause {
 			select {
@@ -47,8 +52,11 @@ func (h *Host) runMaintenance() {
 			return
 		}
 		startedAt := time.Now()
-		h.suspendIdleLogs()
+		activeCount := h.suspendIdleLogs()
 		more, err := h.storage.Store.Maintain()
+		if activity.hasHalved(activeCount) {
+			h.workers.start(releaseMemory)
+		}
 		if err != nil && time.Since(loggedAt) >= maintenanceErrorInterval {
 			h.logger.Error("log maintenance failed", "error", err)
 			loggedAt = time.Now()
@@ -64,11 +72,33 @@ func (h *Host) runMaintenance() {
 	}
 }
 
-func (h *Host) suspendIdleLogs() {
+// suspendIdleLogs returns the number of the other logs.
+func (h *Host) suspendIdleLogs() (activeCount int) {
 	uptime := clock.Now().Sub(h.startedAt)
 	for _, r := range h.ListReplicas() {
 		if state := r.disk.Log.GetState(); state.Stored == state.End && uptime-time.Duration(r.changedAt.Load()) >= h.idleLogTimeout {
 			_ = r.disk.Log.Suspend() // An error is final, so Maintain finds it.
+		} else {
+			activeCount++
 		}
 	}
+	return activeCount
+}
+
+// activityPeak is the most logs that were active since hasHalved last returned true.
+type activityPeak int
+
+// hasHalved reports whether at least half of those logs, and minReleasedLogCount, have been suspended.
+func (p *activityPeak) hasHalved(activeCount int) bool {
+	hasHalved := int(*p)-activeCount >= max(activeCount, minReleasedLogCount)
+	if hasHalved || activeCount > int(*p) {
+		*p = activityPeak(activeCount)
+	}
+	return hasHalved
+}
+
+// releaseMemory returns the buffers of suspended logs to the kernel. An idle node allocates too little to start a collection.
+func releaseMemory() {
+	runtime.GC() // A sync.Pool keeps its contents through one collection.
+	debug.FreeOSMemory()
 }
