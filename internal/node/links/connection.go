@@ -34,6 +34,8 @@ type connection struct {
 	credit      traffic.Credit
 	// unansweredSince is when the first frame after the peer's last was sent, or zero.
 	unansweredSince time.Time
+	// redialAt is zero unless the dial has failed.
+	redialAt time.Time
 
 	// channels holds the open links. The dialing end numbers them as they send their first frames, and nextSerial is the first unused.
 	channels   []*channel
@@ -104,7 +106,9 @@ func (c *connection) dial() {
 
 // finish tells the replicas that the connection has failed.
 func (c *connection) finish(now time.Time) {
-	if c.hub.dialed[c.peer] == c {
+	if !c.isConnected && len(c.channels) > 0 {
+		c.redialAt = now.Add(redialInterval)
+	} else if c.hub.dialed[c.peer] == c {
 		delete(c.hub.dialed, c.peer)
 	}
 	c.getSession().Close(now)

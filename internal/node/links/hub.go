@@ -35,6 +35,9 @@ import (
 // when its link has timed out, and must not wait out TCP's retransmission backoff on the same connection.
 const answerTimeout = time.Second
 
+// redialInterval is how long a failed dial stands for those of all links to its peer.
+const redialInterval = 50 * time.Millisecond
+
 var errSilent = errors.New("the peer has not answered on the shared connection")
 
 // Machine takes the events of links. *replication.Node implements it.
@@ -73,6 +76,7 @@ type Hub struct {
 	Start          func(work func())
 	CountSentBytes func(byteCount float64)
 
+	// dialed holds the latest connection to each peer, which may have failed to connect.
 	dialed  map[wire.Endpoint]*connection
 	stripes transport.StripeRegistry
 	// unflushed holds the connections that have started a batch in this round.
@@ -87,6 +91,10 @@ func (h *Hub) Dial(now time.Time, replica *Replica, link *replication.Link) {
 		return
 	}
 	c := h.dialed[link.Peer]
+	if c != nil && now.Before(c.redialAt) {
+		replica.HandleClosed(now, link, context.Cause(c.lifetime))
+		return
+	}
 	if c != nil && !c.unansweredSince.IsZero() && now.Sub(c.unansweredSince) > answerTimeout {
 		c.fail(errSilent)
 	}

@@ -252,6 +252,24 @@ func TestSilentConnectionIsReplacedForAllItsLinks(t *testing.T) {
 	require.Equal(t, "connections", acceptor.connectionCount.Load(), 2)
 }
 
+func TestFailedDialStandsForAllLinksToItsPeer(t *testing.T) {
+	dialer, acceptor := startHosts(t)
+	peer := wire.Endpoint{Name: "main-3", Address: acceptor.endpoint.Address} // The certificate has another name.
+	dialer.call(func(now time.Time) { dialer.Dial(now, &dialer.replicas[0].end, &replication.Link{Peer: peer}) })
+	dialer.requireEvents(0, "closed")
+	var failed, duringInterval, afterInterval *connection
+	dialer.call(func(time.Time) {
+		failed = dialer.dialed[peer]
+		dialer.Dial(failed.redialAt.Add(-1), &dialer.replicas[1].end, &replication.Link{Peer: peer})
+		duringInterval = dialer.dialed[peer]
+		dialer.Dial(failed.redialAt, &dialer.replicas[1].end, &replication.Link{Peer: peer})
+		afterInterval = dialer.dialed[peer]
+	})
+	dialer.requireEvents(1, "closed", "closed")
+	require.Equal(t, "a new connection during redialInterval", duringInterval != failed, false)
+	require.Equal(t, "a new connection after it", afterInterval != failed, true)
+}
+
 func TestSmallFramesOfOneRoundShareOneWrite(t *testing.T) {
 	dialer, acceptor := startHosts(t)
 	var links []*replication.Link
