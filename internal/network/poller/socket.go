@@ -170,6 +170,9 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// GetTurnBytes returns the input that this call of the handler has read.
+func (s *Socket) GetTurnBytes() int { return s.turnBytes }
+
 // Write implements io.Writer. It keeps what the kernel does not take, because crypto/tls
 // cannot resume a write.
 func (s *Socket) Write(data []byte) (int, error) {

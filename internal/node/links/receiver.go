@@ -33,7 +33,8 @@ func (c *connection) startReading(conn *transport.Conn) (err error) {
 
 // receiveFrames delivers the messages that have arrived.
 func (c *connection) receiveFrames() {
-	for c.lifetime.Err() == nil {
+	var now time.Time
+	for turnBytes := -1; c.lifetime.Err() == nil; {
 		message, err := c.readMessage()
 		if errors.Is(err, transport.ErrWouldBlock) {
 			return
@@ -41,33 +42,36 @@ func (c *connection) receiveFrames() {
 			c.fail(err)
 			return
 		}
+		if c.socket.GetTurnBytes() != turnBytes { // The time must not precede the message's arrival.
+			now, turnBytes = clock.Now(), c.socket.GetTurnBytes()
+		}
 		c.unansweredSince = time.Time{}
 		if selected, isSelect := message.(*wire.LinkSelect); isSelect {
 			c.announced, c.receiving = *selected, nil
 		} else if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
-			c.getSession().HandleHeartbeat(clock.Now(), heartbeat)
+			c.getSession().HandleHeartbeat(now, heartbeat)
 		} else if ch := c.findReceiver(); ch == nil {
 			continue // The link is closed at this end.
 		} else if message == wire.Signal(wire.TypeLinkClose) {
 			ch.isNumbered = false // The peer needs no answer.
-			ch.fail(clock.Now(), io.EOF)
+			ch.fail(now, io.EOF)
 		} else if part, isPart := message.(wire.LinkPart); isPart {
-			c.receivePart(ch, part)
+			c.receivePart(now, ch, part)
 		} else {
-			ch.replica.HandleMessage(clock.Now(), ch.link, message)
+			ch.replica.HandleMessage(now, ch.link, message)
 		}
 	}
 }
 
 // receivePart delivers the frame that part completes, or else reports the progress.
-func (c *connection) receivePart(ch *channel, part wire.LinkPart) {
+func (c *connection) receivePart(now time.Time, ch *channel, part wire.LinkPart) {
 	switch message, err := c.decoder.AddPart(&ch.partial, part); {
 	case err != nil:
 		c.fail(err)
 	case message == nil:
 		ch.replica.HandleArrival(ch.link, int64(len(ch.partial)))
 	default:
-		ch.replica.HandleMessage(clock.Now(), ch.link, message)
+		ch.replica.HandleMessage(now, ch.link, message)
 	}
 }
 

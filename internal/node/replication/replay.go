@@ -39,6 +39,17 @@ func (n *Node) advanceReplay() {
 	})
 }
 
+// countUnreplayedBytes returns 0 during a replay.
+func (n *Node) countUnreplayedBytes() int64 {
+	var position ids.Position
+	if n.replay.isRunning {
+		return 0
+	} else if n.replay.current != nil {
+		position = n.replay.current.GetPosition()
+	}
+	return measureDistance(position, n.log.GetState().End.Position)
+}
+
 func (n *Node) finishReplay(now time.Time, err error) {
 	replay, p := n.replay.current, n.primary
 	n.replay.isRunning = false

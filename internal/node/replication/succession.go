@@ -8,8 +8,12 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// idleLinkInterval is the period at which the successor replaces the idle links that have closed.
-const idleLinkInterval = time.Second
+const (
+	// idleLinkInterval is the period at which the successor replaces the idle links that have closed.
+	idleLinkInterval = time.Second
+	// It replays the log at each replayStepBytes, and otherwise at each idleLinkInterval.
+	replayStepBytes = 64 << 10
+)
 
 // successionState is what the node that would lead next prepares.
 type successionState struct {
@@ -35,8 +39,11 @@ func (f *follower) prepareSuccession(now time.Time) {
 		closeLinks(&f.idleLinks)
 		return
 	}
-	node.advanceReplay()
-	if !f.idleLinkCheck.fire(now, idleLinkInterval) {
+	isDue := f.idleLinkCheck.fire(now, idleLinkInterval)
+	if isDue || node.countUnreplayedBytes() >= replayStepBytes {
+		node.advanceReplay()
+	}
+	if !isDue {
 		return
 	}
 	previous := f.idleLinks
