@@ -84,7 +84,7 @@ func (n *Node) reviewQuiescence(now time.Time) {
 	if n.period == nil && n.primary != nil && n.monitor != nil && now.Sub(n.activeAt) >= quiescenceDelay {
 		n.primary.quiesceLinks(now)
 	}
-	if n.period == nil || now.Sub(n.activeAt) < stabilizationDelay || !n.isStable(now) {
+	if !n.mayStopTicks(now) {
 		return
 	}
 	n.stableTickInterval = NoTick
@@ -94,6 +94,10 @@ func (n *Node) reviewQuiescence(now time.Time) {
 	if n.getPolicy().Archive.URL != "" {
 		n.stableTickInterval = min(n.stableTickInterval, n.getMaintenanceTimeout())
 	}
+}
+
+func (n *Node) mayStopTicks(now time.Time) bool {
+	return n.period != nil && now.Sub(n.activeAt) >= stabilizationDelay && n.isStable(now)
 }
 
 func (n *Node) getQuiescentTickInterval() time.Duration {

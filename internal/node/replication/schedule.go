@@ -38,20 +38,33 @@ type maintenanceInputs struct {
 	// first and tail start the oldest segment and the unfinished ones.
 	first, tail ids.Position
 	savedStep   int64
+	// pausedAt is the saved position at which the log last stopped growing.
+	pausedAt ids.Position
 }
 
-func (n *Node) describeMaintenanceInputs() maintenanceInputs {
+func (n *Node) describeMaintenanceInputs(now time.Time) maintenanceInputs {
 	state := n.log.GetState()
-	return maintenanceInputs{
+	inputs := maintenanceInputs{
 		configuration: n.GetConfiguration(), link: n.follower.link, limits: n.follower.limits, archiveReport: n.archive.GetReport(),
 		first: state.First.Position, tail: n.log.FindSegmentStart(min(n.saved.Position, state.Stored.Position)).Position,
-		savedStep: int64(n.saved.Position) * segmentStepCount / n.getPolicy().SegmentBytes,
+		savedStep: int64(n.saved.Position) * segmentStepCount / n.getPolicy().SegmentBytes, pausedAt: n.maintenance.inputs.pausedAt,
 	}
+	if n.primary != nil && n.primary.isAboutToQuiesce(now) {
+		inputs.pausedAt = n.saved.Position
+	}
+	return inputs
+}
+
+// isAboutToQuiesce reports whether the last orders should be sent now. Later ones would wake the links.
+func (p *primary) isAboutToQuiesce(now time.Time) bool {
+	node := p.node
+	return !node.hasActivity && now.Sub(node.activeAt) >= quiescenceDelay-maintenanceInterval &&
+		!slices.ContainsFunc(p.standbys, func(s *standby) bool { return s.ack.Durable != node.saved })
 }
 
 // maintainIfDue runs at each maintenanceInterval.
 func (n *Node) maintainIfDue(now time.Time) {
-	m, inputs := &n.maintenance, n.describeMaintenanceInputs()
+	m, inputs := &n.maintenance, n.describeMaintenanceInputs(now)
 	if inputs == m.inputs && !m.hasMessage && n.isSteady(now) && now.Sub(m.ranAt)+maintenanceInterval <= n.getMaintenanceTimeout() {
 		return
 	}
@@ -78,18 +91,17 @@ func (n *Node) getMaintenanceTimeout() time.Duration {
 	return steadyMaintenanceInterval
 }
 
-// isSteady reports whether the log only grows. One that is about to be quiescent first sends its last orders.
+// isSteady reports whether the log only grows. A node that is about to stop its ticks first needs a current plan.
 func (n *Node) isSteady(now time.Time) bool {
 	storage := n.describeStorage()
-	if n.period != nil || storage.spaceLevel < maxSpaceLevel || n.hasHistoryWork(&storage) {
+	if storage.spaceLevel < maxSpaceLevel || n.hasHistoryWork(&storage) || n.mayStopTicks(now) {
 		return false
 	}
 	p := n.primary
 	if p == nil {
 		return n.follower.link != nil && n.follower.offer.To == 0
 	}
-	isGrowing := n.hasActivity || now.Sub(n.activeAt) < quiescenceDelay-maintenanceInterval
-	return isGrowing && p.refusal == nil && !p.switchover.IsPending() && p.kindGuard.GetPendingKind() == topology.LogKindUnknown &&
+	return p.refusal == nil && !p.switchover.IsPending() && p.kindGuard.GetPendingKind() == topology.LogKindUnknown &&
 		!p.hasMaintenanceChange && p.planner.IsStable() && !slices.ContainsFunc(p.standbys, func(s *standby) bool {
 		return !p.isCaughtUp(s) || s.member.State != topology.StateActive || s.member.Retiring || s.ack.Impaired ||
 			n.getSpaceLevel(s.ack.FreeBytes) < maxSpaceLevel
