@@ -67,18 +67,19 @@ type Metadata struct {
 	// clusterVersion is the version.Cluster at which it writes.
 	clusterVersion atomic.Uint32
 
-	// writeMutex serializes the writes, and guards the next four fields.
-	writeMutex   sync.Mutex
+	// The next three fields belong to the Commit that has set isWriting.
 	nextSequence uint64
 	// fileBytes is 0 if the next write must replace the file.
 	fileBytes, maxFileBytes int64
-	storedCount             uint64
 
 	// mutex guards the remaining fields, and is never held during I/O.
 	mutex sync.Mutex
 	// values includes the changes in unwritten, which no write has taken yet.
-	values, unwritten MetadataValues
-	changeCount       uint64
+	values, unwritten        MetadataValues
+	changeCount, storedCount uint64
+	isWriting                bool
+	// writeEnded releases all callers that a write has covered at once. Behind a mutex, they would wait for the next write too.
+	writeEnded sync.Cond
 }
 
 // GetMetadata returns the store's metadata.
@@ -87,6 +88,7 @@ func (s *Store) GetMetadata() *Metadata { return s.metadata }
 // loadMetadata fails unless the file is intact, missing or corrupt. The last two leave the metadata empty.
 func (s *Store) loadMetadata() error {
 	m := &Metadata{settings: s.settings, unwritten: MetadataValues{}}
+	m.writeEnded.L = &m.mutex
 	// A process that was killed may have left its last write or rename visible but not durable.
 	if err := errors.Join(s.syncAndDropCache(m.getPath()), s.fs.SyncDirectory(s.dataDirectory)); err != nil {
 		return err
@@ -195,17 +197,24 @@ func (m *Metadata) ListValues(prefix string) MetadataValues {
 // Commit makes changes durable, all or none. After an error that may still happen: the next Commit includes them.
 func (m *Metadata) Commit(changes MetadataValues) error {
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.values.apply(changes)
 	maps.Copy(m.unwritten, changes)
 	m.changeCount++
 	ownCount := m.changeCount
-	m.mutex.Unlock()
-
-	m.writeMutex.Lock()
-	defer m.writeMutex.Unlock()
+	for m.isWriting && m.storedCount < ownCount {
+		m.writeEnded.Wait()
+	}
 	if m.storedCount >= ownCount {
 		return nil
 	}
+	m.isWriting = true
+	m.mutex.Unlock()
+	defer func() {
+		m.mutex.Lock()
+		m.isWriting = false
+		m.writeEnded.Broadcast()
+	}()
 	if m.fileBytes > 0 && m.appendChanges() {
 		return nil
 	}
@@ -226,7 +235,8 @@ func (m *Metadata) appendChanges() bool {
 	if err := errors.Join(appendAndSync(file, data, m.fileBytes), file.Close()); err != nil {
 		return false
 	}
-	m.fileBytes, m.storedCount = m.fileBytes+int64(len(data)), changeCount
+	m.fileBytes += int64(len(data))
+	m.setStoredCount(changeCount)
 	m.growthBytes.Add(int64(len(data)))
 	return true
 }
@@ -249,10 +259,17 @@ func (m *Metadata) replaceFile() error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", m.getPath(), err)
 	}
-	m.fileBytes, m.storedCount = int64(len(data)), changeCount
+	m.fileBytes = int64(len(data))
+	m.setStoredCount(changeCount)
 	m.maxFileBytes = m.fileBytes + min(max(minMetadataGrowthBytes, metadataGrowthFactor*m.fileBytes), m.reserveBytes/metadataReserveDivisor)
 	m.growthBytes.Store(0)
 	return nil
+}
+
+func (m *Metadata) setStoredCount(changeCount uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.storedCount = changeCount
 }
 
 // takeRecord returns both copies of the next record, and the number of changes that it covers.

@@ -210,7 +210,7 @@ func TestConcurrentCommitsShareOneSmallWrite(t *testing.T) {
 	snapshotBytes, errs := metadata.fileBytes, make([]error, commitCount)
 	calls := countCalls(memory, func() {
 		var commits sync.WaitGroup
-		metadata.writeMutex.Lock() // As during an earlier write.
+		metadata.setWriting(true) // As during an earlier write.
 		for index := range commitCount {
 			commits.Go(func() { errs[index] = metadata.Commit(MetadataValues{fmt.Sprint(index): json.RawMessage("1")}) })
 		}
@@ -219,7 +219,7 @@ func TestConcurrentCommitsShareOneSmallWrite(t *testing.T) {
 			waitingCount = len(metadata.unwritten)
 			metadata.mutex.Unlock()
 		}
-		metadata.writeMutex.Unlock()
+		metadata.setWriting(false)
 		commits.Wait()
 	})
 	require.NoError(t, errors.Join(errs...))
@@ -246,4 +246,11 @@ func TestMetadataGrowsOnlyWithinTheReserve(t *testing.T) {
 		require.Equal(t, "free bytes", log.GetFreeBytes(), freeBytes)
 		require.Equal(t, "whether the file is within its bound", memory.GetUsedBytes() <= maxUsedBytes, true)
 	}
+}
+
+func (m *Metadata) setWriting(isWriting bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isWriting = isWriting
+	m.writeEnded.Broadcast()
 }
