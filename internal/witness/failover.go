@@ -253,6 +253,9 @@ func (c *Core) advanceFailover() {
 }
 
 func (c *Core) attemptAppointment(active *round) blocker {
+	if len(active.votes)+1 < c.getCluster().GetMajority() { // It may still lack this witness's own.
+		return blocker{}
+	}
 	current, evidence := c.replica.findView(active.log), c.collectEvidence(active)
 	if current.CountVotes(evidence.Votes) < current.GetMajority() {
 		return blocker{}

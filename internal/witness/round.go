@@ -263,6 +263,7 @@ func (c *Core) collectEvidence(active *round) *topology.Evidence {
 	log := c.replica.Logs[active.log]
 	evidence := &topology.Evidence{RecordedSaved: log.RecordedSaved, Configuration: active.nodeConfiguration}
 	active.votes[c.group.id] = c.castVote(active.log)
+	evidence.Votes, evidence.Reports = slices.Grow(evidence.Votes, len(active.votes)), slices.Grow(evidence.Reports, len(active.reports))
 	for _, witness := range c.getCluster().Witnesses {
 		if vote := active.votes[witness.ID]; vote.Reason != "" {
 			evidence.Votes = append(evidence.Votes, vote)

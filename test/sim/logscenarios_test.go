@@ -280,3 +280,27 @@ func TestRemovedNodeLeavesEveryLog(t *testing.T) {
 		})
 	}
 }
+
+func TestNewLogWaitsForItsPlacedStandbyButNotForALostOne(t *testing.T) {
+	runScenario(t, useLightLoad, func(c *scenario) {
+		slow := c.createNamedLog("slow", "all")
+		heal := c.partitionHosts([]*host{slow.n1}, []*host{slow.sync2})
+		c.runFor(2 * time.Second)
+		heal()
+		slow.waitForWrites()
+		c.require(slow.getNewest().Epoch == 1, "the log has changed its commit set to %v", slow.getNewest().ListCommitSetNames())
+
+		lab := c.createNamedLog("lab", "all")
+		lab.waitForWrites()
+		since := c.now
+		lab.sync2.killProcess()
+		lab.waitForWrites()
+		c.require(c.now-since < 1500*time.Millisecond, "writes waited for %v after the loss of a standby that had connected", c.now-since)
+
+		lab.sync2.startProcess()
+		c.runFor(3 * time.Second)
+		lost := c.createNamedLog("lost", "all")
+		lost.sync2.killProcess()
+		lost.waitForWrites()
+	})
+}

@@ -120,6 +120,9 @@ func (s *Selector) assessStandby(m *Member) assessment {
 // isAwaitingBetter reports whether a better candidate than m may be about to connect to a new primary: a member
 // of the commit set, or one in the primary's site. After a restart, those are themselves just starting.
 func (s *Selector) isAwaitingBetter(m *Member) bool {
+	if s.isAwaitingPlacement() && !m.isInCommitSet {
+		return true
+	}
 	timeout := remoteBias
 	if s.cluster.IsRestart {
 		timeout = probationBackoff.Min / 2
@@ -128,6 +131,15 @@ func (s *Selector) isAwaitingBetter(m *Member) bool {
 		isBetter := other.isLocal && other.Member.SyncEligible && (!m.isLocal || other.isInCommitSet && !m.isInCommitSet)
 		return isBetter && !other.IsConnected && (s.cluster.IsRestart || !other.HasFailed)
 	})
+}
+
+// isAwaitingPlacement reports whether a standby that a new log's creation names has yet to connect for the first time.
+// Hosts that create thousands of replicas reach the same log seconds apart, and a swap would undo the even placement.
+func (s *Selector) isAwaitingPlacement() bool {
+	const timeout = 5 * time.Second
+	configuration := s.cluster.Configuration
+	return configuration.Log != ids.DefaultLog && configuration.Epoch == 1 && s.cluster.TermAge < timeout &&
+		slices.ContainsFunc(s.cluster.Standbys, func(m *Member) bool { return m.isInCommitSet && m.Process.Boot == "" })
 }
 
 // setInCommitSet starts the probation of a standby that was replaced for a fault.
