@@ -104,6 +104,7 @@ has the current figures.
 | [postgres-many-logs](postgres-many-logs.md) | What keeps the databases of several logs apart? |
 | [postgres-trim](postgres-trim.md) | How is a backup proved restorable before a trim? |
 | [postgres-backups](postgres-backups.md) | How are base backups stored, and when does one count? |
+| [recovery-window](recovery-window.md) | Which backups and WAL may expire, and who deletes them? |
 | [postgres-serve](postgres-serve.md) | How is the log served to PostgreSQL standbys? |
 | **Operations** | |
 | [status-and-guards](status-and-guards.md) | How does `status` work without a majority, and which changes are refused? |

@@ -1,5 +1,7 @@
 # Base backups in the archive
 
+Retention and registered backups are in [recovery-window](recovery-window.md).
+
 ## The problem
 
 The log kept a database's WAL and nothing else. `check` said OK for a database without a backup, and after `archive_age` had made one unrestorable. Nothing answered "to which times can I restore?".
@@ -61,21 +63,6 @@ At first the disk was idle during the fetch, and PostgreSQL then waited for all 
 and 0.7 s the server that replays and shuts down.
 
 A wrong guess: that the workers contend for the lock of one file. The slow runs, of 3.5 to 7.4 s, were all the first after a pause, whichever build or number of jobs came first, and spent that time in the kernel. The table omits them.
-
-## `recovery_window` is not built
-
-Today an operator trims and deletes, and sets `archive_age` with a margin. The design for one setting:
-
-- The policy gets `recovery_window`, valid only with an archive and a log of WAL. It makes the archive's window in `retention` unbounded, and permits `history_age` and `history_bytes`, since the archive then holds the WAL.
-  Clearing it or `archive_url` must return the policy to `history_until_trim` in the same change.
-- The uploader is the only process that expires. A function that the node passes in returns the first offset to keep: the least `Reach.FirstOffset` of the backups that stay. These are, for each timeline that is restorable in the window,
-  the newest restorable backup that finished before the window by both the cluster's and the store's clock, and all later ones. Without such a backup, or after any error, it returns 0.
-- `create` stores a pin with the log's current section before `BASE_BACKUP`, and renews it. A pin counts like a backup until it is abandoned.
-- An expiry first lists, then takes deletion marks on the older backups, lists again, and goes on only if the backups that stay are still restorable and unmarked. It deletes those backups, and then records the new start of the WAL.
-  `delete` refuses a backup that the window needs, under the same marks.
-- The backup that becomes the oldest is verified in full before anything older goes.
-- The uploader reports the window's start and the newest backup's time in its archive status. That gives the metrics and alerts, and spares `check` its access to the store.
-- The simulator needs backups as opaque offsets, and a check that the start never passes the one that it must keep.
 
 ## Review by an independent model tester
 

@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -43,7 +44,9 @@ Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
 			return newUsageError("--timeout and --backup-timeout must be positive")
 		}
 		options := admin.CheckOptions{MaxLag: time.Duration(maxLag), CertificateWarning: time.Duration(certificateWarning)}
-		options.CheckBackups = func(view *topology.View) []admin.Finding { return backups.listFindings(command, view) }
+		options.CheckBackups = func(view *topology.View, reviewed *wire.BackupStatus) []admin.Finding {
+			return backups.listFindings(command, view, reviewed)
+		}
 		report, err := checkCluster(command, time.Duration(*timeout), options)
 		if err != nil {
 			report = admin.CheckReport{Severity: admin.SeverityUnknown, Summary: err.Error(), Findings: []admin.Finding{}}

@@ -26,7 +26,8 @@ const latestBackupID = "latest"
 
 func newPostgresBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "backup", Short: "Keep base backups in the log's archive"}
-	command.AddCommand(newBackupCreateCommand(), newBackupListCommand(), newBackupVerifyCommand(), newBackupDeleteCommand())
+	command.AddCommand(newBackupCreateCommand(), newBackupRegisterCommand(), newBackupListCommand())
+	command.AddCommand(newBackupVerifyCommand(), newBackupDeleteCommand())
 	return command
 }
 
@@ -108,24 +109,25 @@ type backupReport struct {
 	State   backup.State `json:"state"`
 	Problem string       `json:"problem,omitempty"`
 	// ReachesLogEnd is true if a restore without a target has every commit of the log.
-	ReachesLogEnd bool               `json:"reaches_log_end"`
-	IsInherited   bool               `json:"is_inherited,omitempty"`
-	ServerVersion string             `json:"server_version,omitempty"`
-	Timeline      walformat.Timeline `json:"timeline,omitempty"`
-	StartLSN      string             `json:"start_lsn,omitempty"`
-	EndLSN        string             `json:"end_lsn,omitempty"`
-	StartedAt     time.Time          `json:"started_at,omitzero"`
-	FinishedAt    time.Time          `json:"finished_at,omitzero"`
-	Tablespaces   map[string]string  `json:"tablespaces,omitempty"`
-	ByteCount     int64              `json:"byte_count,omitempty"`
-	StoredBytes   int64              `json:"stored_bytes"`
+	ReachesLogEnd bool                 `json:"reaches_log_end"`
+	IsInherited   bool                 `json:"is_inherited,omitempty"`
+	Registration  *backup.Registration `json:"registration,omitempty"`
+	ServerVersion string               `json:"server_version,omitempty"`
+	Timeline      walformat.Timeline   `json:"timeline,omitempty"`
+	StartLSN      string               `json:"start_lsn,omitempty"`
+	EndLSN        string               `json:"end_lsn,omitempty"`
+	StartedAt     time.Time            `json:"started_at,omitzero"`
+	FinishedAt    time.Time            `json:"finished_at,omitzero"`
+	Tablespaces   map[string]string    `json:"tablespaces,omitempty"`
+	ByteCount     int64                `json:"byte_count,omitempty"`
+	StoredBytes   int64                `json:"stored_bytes"`
 }
 
 func describeBackup(b *backup.Backup) backupReport {
 	report := backupReport{
 		ID: b.ID, State: b.State, Problem: b.Problem, ReachesLogEnd: b.Reach.IsLogEnd, IsInherited: b.IsInherited,
 		ServerVersion: b.ServerVersion, Timeline: b.Timeline, StartedAt: b.StartedAt, FinishedAt: b.FinishedAt,
-		Tablespaces: b.Tablespaces, ByteCount: b.ByteCount, StoredBytes: b.GetListedBytes(),
+		Tablespaces: b.Tablespaces, ByteCount: b.ByteCount, StoredBytes: b.GetListedBytes(), Registration: b.Registration,
 	}
 	if b.EndLSN != 0 {
 		report.StartLSN, report.EndLSN = b.StartLSN.String(), b.EndLSN.String()
@@ -146,6 +148,9 @@ func (l *backupList) writeText(command *cobra.Command, output io.Writer, isFromA
 		if b.EndLSN != "" {
 			copy(row[2:], []string{b.FinishedAt.Format(time.RFC3339), fmt.Sprint(b.Timeline), b.EndLSN, units.FormatBytes(b.ByteCount)})
 		}
+		if b.Registration != nil {
+			copy(row[5:], []string{"-", "-"})
+		}
 		rows = append(rows, row)
 	}
 	if len(l.Backups) > 0 {
@@ -153,9 +158,12 @@ func (l *backupList) writeText(command *cobra.Command, output io.Writer, isFromA
 		fmt.Fprintln(output)
 	}
 	for _, b := range l.Backups {
-		if b.Problem != "" {
+		switch {
+		case b.Problem != "":
 			fmt.Fprintf(output, "%s does not count: %s.\n", b.ID, sanitizeText(b.Problem))
-		} else if b.IsInherited {
+		case b.Registration != nil:
+			fmt.Fprintf(output, "%s is registered: another tool keeps and restores its files, as %q.\n", b.ID, b.Registration.Name)
+		case b.IsInherited:
 			fmt.Fprintf(output, "%s belongs to the cluster from which this one was restored, and is lost with its objects.\n", b.ID)
 		}
 	}
@@ -228,7 +236,8 @@ func newBackupDeleteCommand() *cobra.Command {
 		Use:   "delete ID",
 		Short: "Delete a backup, or what an interrupted one has left",
 		Long: `Delete the objects of a backup. The WAL stays. A backup that is still running fails.
-It refuses the last backup that can be restored to the end of the log.`,
+It refuses the last backup that can be restored to the end of the log, and one that
+recovery_window needs. Of a registered backup, it deletes only the registration.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return source.runWithBackups(command, func(_ *client.Client, repository *backup.Repository, backups []*backup.Backup) error {
@@ -241,9 +250,12 @@ It refuses the last backup that can be restored to the end of the log.`,
 						return err
 					}
 				}
-				if err := repository.DeleteUnlessLast(command.Context(), b, allowsLast); errors.Is(err, backup.ErrLastBackup) {
+				switch err := repository.DeleteUnlessLast(command.Context(), b, allowsLast); {
+				case errors.Is(err, backup.ErrLastBackup):
 					return withExitStatus(exitRefused, fmt.Errorf("%w; wait for another, or pass --allow-last", err))
-				} else if err != nil {
+				case errors.Is(err, backup.ErrNeededByWindow):
+					return withExitStatus(exitRefused, fmt.Errorf("%w; let it expire, or pass --allow-last", err))
+				case err != nil:
 					return err
 				}
 				return printReport(command, map[string]string{"deleted": b.ID}, func(output io.Writer) {
@@ -253,7 +265,8 @@ It refuses the last backup that can be restored to the end of the log.`,
 		},
 	}
 	source.addTo(command.Flags())
-	command.Flags().BoolVar(&allowsLast, "allow-last", false, "delete it even if no other backup can be restored to the end of the log")
+	command.Flags().BoolVar(&allowsLast, "allow-last", false,
+		"delete it even if no other backup reaches the end of the log, or covers recovery_window")
 	addYesFlag(command)
 	addJSONFlag(command)
 	return command
@@ -273,6 +286,9 @@ func planStoredTrim(command *cobra.Command, logClient *client.Client, options re
 		return basebackup.TrimPlan{}, err
 	} else if err := b.CheckRestorable(); err != nil {
 		return basebackup.TrimPlan{}, withExitStatus(exitRefused, err)
+	}
+	if b.IsRegistered() {
+		return repository.PlanRegisteredTrim(command.Context(), b)
 	}
 	base, err := b.GetBaseBackup()
 	if err != nil {

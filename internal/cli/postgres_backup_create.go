@@ -171,7 +171,7 @@ func (c *backupCreator) createBackup(command *cobra.Command, log *admin.Client, 
 	if err := repository.DeleteAbandoned(ctx, backups, time.Now()); err != nil {
 		printProgress(command, "WARNING: %s: cannot delete an interrupted backup: %s", creation.Log, sanitizeText(err.Error()))
 	}
-	current := backup.FindCurrent(backups)
+	current := backup.FindCurrent(backup.ListStored(backups))
 	if current != nil && !current.IsInherited && time.Since(current.FinishedAt).Abs() < time.Duration(c.maxAge) {
 		creation.Backup, creation.IsSkipped = new(describeBackup(current)), true
 		return nil

@@ -35,7 +35,11 @@ func (v backupVerification) writeText(output io.Writer) {
 		fmt.Fprintf(output, "Backup %s CANNOT be restored: %s.\n", v.Backup.ID, sanitizeText(v.Backup.Problem))
 		return
 	}
-	fmt.Fprintf(output, "Backup %s is intact, and the log has its WAL.\n", v.Backup.ID)
+	if v.Backup.Registration != nil {
+		fmt.Fprintf(output, "The log has the WAL of backup %s. Its files are NOT checked; use the tool that keeps them.\n", v.Backup.ID)
+	} else {
+		fmt.Fprintf(output, "Backup %s is intact, and the log has its WAL.\n", v.Backup.ID)
+	}
 	if !v.Backup.ReachesLogEnd {
 		fmt.Fprintln(output, "WARNING: its WAL does not lead to the end of the log.")
 	}
@@ -56,6 +60,9 @@ type backupVerifier struct {
 }
 
 func (v *backupVerifier) run(command *cobra.Command, logClient *client.Client, repository *backup.Repository, b *backup.Backup) error {
+	if err := b.CheckStored(); err != nil && v.isDrill {
+		return withExitStatus(exitRefused, err)
+	}
 	if err := verifyBackup(command, repository, b, v.jobs.getCount()); err != nil {
 		return err
 	}

@@ -57,6 +57,7 @@ If that cannot finish, it logs why and stops. A second signal ends it at once.`,
 		if err != nil {
 			return nil, err
 		}
+		server.SetBackupReviewer(newBackupReviewer(server, process).ReviewBackups)
 		serve := func(ctx context.Context, handler http.Handler) error {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()

@@ -29,6 +29,7 @@ type hostArchive struct {
 	stores *archive.StorePool
 	// deletionQueued wakes runArchiveDeletions.
 	deletionQueued chan struct{}
+	reviewBackups  archive.BackupReviewer
 }
 
 func (h *Host) newHostArchive() hostArchive {
@@ -45,13 +46,22 @@ func (h *Host) newHostArchive() hostArchive {
 			return h.bandwidth.Network.NewReader(ctx, traffic.ClassArchive, input)
 		},
 	}
-	return hostArchive{archive.NewStorePool(options), make(chan struct{}, 1)}
+	return hostArchive{stores: archive.NewStorePool(options), deletionQueued: make(chan struct{}, 1)}
+}
+
+// SetBackupReviewer gives the host the code that understands base backups. Call it before Serve.
+func (h *Host) SetBackupReviewer(reviewer archive.BackupReviewer) {
+	h.archive.reviewBackups = reviewer
+	for _, r := range h.ListReplicas() {
+		r.disk.Archive.ReviewBackups = reviewer
+	}
 }
 
 func (h *Host) newArchiveAccess(lifetime context.Context, log *wal.Log) archive.Access {
 	return archive.Access{
 		Lifetime: lifetime, Source: &archiveSource{Log: log, host: h}, ReadClock: time.Now, GenerateID: rand.Text,
 		Budget: h.readLimits.ArchiveBudget, OpenStore: h.archive.stores.Open, GetSlots: h.archive.stores.GetSlots,
+		ReviewBackups: h.archive.reviewBackups,
 	}
 }
 

@@ -199,6 +199,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The archive has a new gap; take a base backup"
+      - alert: EpochlogBackupProblem
+        expr: group by (job, problem, severity) (epochlog_backup_problem == 1)
+        for: 5m
+        annotations:
+          summary: "The backups of the database in the log default have the problem {{ $labels.problem }}; run epochlog check"
       - alert: EpochlogArchiveFork
         expr: time() - (epochlog_archive_fork_timestamp_seconds > 0) < 86400
         labels: {severity: warning}

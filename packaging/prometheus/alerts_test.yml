@@ -303,6 +303,20 @@ tests:
             exp_annotations:
               summary: "An override gave up archived log; take a base backup"
 
+  - name: the recovery window of a database breaks
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_backup_problem{job="epochlog",instance="east-1",problem="backup_window_broken",severity="critical"}', values: 0 0 1x10}
+      - {series: 'epochlog_backup_problem{job="epochlog",instance="east-1",problem="no_backup",severity="warning"}', values: 0x12}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: EpochlogBackupProblem}
+      - eval_time: 8m
+        alertname: EpochlogBackupProblem
+        exp_alerts:
+          - exp_labels: {job: epochlog, problem: backup_window_broken, severity: critical}
+            exp_annotations:
+              summary: "The backups of the database in the log default have the problem backup_window_broken; run epochlog check"
+
   - name: one member makes commits slow
     interval: 1m
     input_series:

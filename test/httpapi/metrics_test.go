@@ -55,7 +55,11 @@ func TestMetrics(t *testing.T) {
 			if !strings.Contains(scrape("main-1"), `problem="database_detached",severity="critical"} 1`) {
 				return errors.New("the primary has not adopted the database of the log orders")
 			}
-			reference = formatReference(t, scrape("main-1"), scrape("main-2"), scrape("witness-1"))
+			uploader := scrape(cmp.Or(cluster.GetStatus().Archive.Uploader, "main-1"))
+			if !strings.Contains(uploader, "epochlog_backup_newest") {
+				return errors.New("the uploader has not reviewed the backups")
+			}
+			reference = formatReference(t, scrape("main-1"), scrape("main-2"), scrape("witness-1"), uploader)
 			return nil
 		})
 		checkReference(t, reference)
@@ -96,7 +100,7 @@ func TestMetrics(t *testing.T) {
 	})
 }
 
-func formatReference(t *testing.T, primary, standby, witness string) string {
+func formatReference(t *testing.T, primary, standby, witness, uploader string) string {
 	parseFamilies := func(text string) map[string]*dto.MetricFamily {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(strings.NewReader(text))
@@ -110,6 +114,11 @@ func formatReference(t *testing.T, primary, standby, witness string) string {
 	sources := map[string]string{}
 	for _, name := range []string{"epochlog_log_problem", "epochlog_log_problems", "epochlog_log_problems_omitted", "epochlog_logs"} {
 		sources[name] = "data nodes, the witnesses' leader"
+	}
+	for name, family := range parseFamilies(uploader) {
+		if strings.HasPrefix(name, "epochlog_backup_") {
+			families[name], sources[name] = family, "the archive's uploader"
+		}
 	}
 	table := "| Metric | Type | Labels | Exported by | Meaning |\n|---|---|---|---|---|\n"
 	for _, name := range slices.Sorted(maps.Keys(families)) {

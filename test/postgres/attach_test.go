@@ -57,7 +57,7 @@ func (f *fixture) awaitDatabase(description string, isDone func(*admin.DatabaseS
 	f.cluster.AwaitStatus(description, func(status *admin.Status) bool { return status.Database != nil && isDone(status.Database) })
 }
 
-func (f *fixture) expectMetrics(node string, lines ...string) {
+func (f *fixture) scrapeMetrics(node string) string {
 	f.t.Helper()
 	clientContext, err := config.LoadContext(f.cluster.GetContextPath())
 	require.NoError(f.t, err)
@@ -70,8 +70,14 @@ func (f *fixture) expectMetrics(node string, lines ...string) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	require.NoError(f.t, err)
+	return string(body)
+}
+
+func (f *fixture) expectMetrics(node string, lines ...string) {
+	f.t.Helper()
+	body := f.scrapeMetrics(node)
 	for _, line := range lines {
-		if !strings.Contains(string(body), "\n"+line+"\n") {
+		if !strings.Contains(body, "\n"+line+"\n") {
 			f.t.Fatalf("the metrics of %s lack %q:\n%s", node, line, body)
 		}
 	}

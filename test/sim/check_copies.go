@@ -296,7 +296,7 @@ func (s *logSimulation) findWrongArchiveWindow() string {
 	if newest.Policy.Archive.URL == "" {
 		return ""
 	}
-	archived, claims := s.getArchivedCopy(newest), append(listAllClaims(newest), claim{newest.Policy.Archive.GetWindow(), newest.ForcedTrimOffset})
+	archived, claims := s.getArchivedCopy(newest), append(listAllClaims(newest), claim{newest.GetArchiveWindow(), newest.ForcedTrimOffset})
 	for _, h := range s.listMemberHosts(newest) {
 		lacked := s.getCopy(h).Subtract(archived).SelectFrom(ids.Point{Offset: newest.Archive.StartOffset})
 		if first := s.findRecords(s.selectCovered(lacked, claims...)); first != nil {

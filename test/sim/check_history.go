@@ -131,7 +131,7 @@ func (s *logSimulation) checkHiddenRecords(previous, next *topology.View, change
 	stored := s.selectFollowed(survey.stored[s.hostsByAddress[subject.Address]].intact).Subtract(ids.NewSuffix(ids.Point{Position: survey.saved}))
 	trimmed := s.findRecordRange(previous.TrimOffset - 1).Intersect(stored)
 	if next.Policy.Archive.URL != "" && next.Archive.StartOffset < previous.TrimOffset { // The nodes hold what it has yet to store.
-		trimmed = trimmed.Subtract(s.selectCovered(trimmed, claim{next.Policy.Archive.GetWindow(), next.ForcedTrimOffset}))
+		trimmed = trimmed.Subtract(s.selectCovered(trimmed, claim{next.GetArchiveWindow(), next.ForcedTrimOffset}))
 	}
 	hidden := s.findRecords(s.selectCovered(trimmed, listClaims(previous, subject)[1]))
 	if hidden != nil && !s.isArchived(hidden) {

@@ -70,6 +70,9 @@ type Worker struct {
 	// lossCount is the uploader's, and progressSampledAt is when report.Progress was.
 	lossCount         uint64
 	progressSampledAt time.Time
+	// backups belongs to the present uploader. isReviewing may be for an earlier one.
+	backups     backupState
+	isReviewing bool
 }
 
 // NewWorker returns a Worker for a node that has no configuration yet.
@@ -118,6 +121,7 @@ func (w *Worker) stopUploader() {
 	if w.uploader != nil {
 		w.uploader.Stop()
 		w.uploader, w.segmentBytes = nil, 0
+		w.backups, w.report.Backups = backupState{}, nil
 	}
 }
 
@@ -274,6 +278,9 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	if lossCount := uploader.GetLossCount(); lossCount != w.lossCount { // Objects are seldom lost in one log alone.
 		w.lossCount, queues.audits.changedAt = lossCount, now
 	}
+	if canUpload && w.isReviewDue(now, configuration) {
+		jobs = append(jobs, w.startReview(now, configuration))
+	}
 	defer func() { w.report.IsIdle = canUpload && !w.isUploading }()
 	if w.report.Extent, w.report.IsStaging = uploader.GetExtent(), uploader.CountStaged() > 1; !canUpload || now.Before(w.uploadAt) {
 		return jobs
@@ -331,8 +338,9 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 	}
 	task.ReleaseEpoch, task.Recheck = configuration.Archive.ReleaseEpoch, w.order.Recheck.Get()
 	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.
-		task.MaxAge = configuration.Policy.Archive.Age
+		task.MaxAge = configuration.GetArchiveWindow().Age
 	}
+	task.ExpiresByBackups, task.KeepOffset = configuration.GetRecoveryWindow() > 0, w.backups.getKeepOffset(configuration)
 	return task
 }
 

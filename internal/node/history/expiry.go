@@ -26,7 +26,7 @@ func (k *Keeper) findNextExpiry(r *Replica) (expiry time.Time) {
 		}
 	}
 	addWindow(r.Configuration.Policy.History)
-	addWindow(r.Configuration.Policy.Archive.GetWindow())
+	addWindow(r.Configuration.GetArchiveWindow())
 	for _, member := range r.Configuration.Members {
 		if member.History != nil {
 			addWindow(*member.History)

@@ -122,7 +122,7 @@ func (k *Keeper) listExpectedWindows(r *Replica) retention.Claim {
 func (k *Keeper) listWindows(r *Replica, combine func(own, primary ids.Position) ids.Position) retention.Claim {
 	limits := []ids.Position{k.limits.PolicyFrom, k.limits.OwnFrom}
 	return retention.ListWindows(r.Configuration, r.Member, func(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
-		position := k.measureWindow(r.Now, r.Saved.Position, window)
+		position := k.measureWindow(r.Configuration, r.Now, r.Saved.Position, window)
 		if k.limits.Epoch >= max(1, r.Member.WindowsEpoch) {
 			position = combine(position, limits[0])
 		}
@@ -134,17 +134,25 @@ func (k *Keeper) listWindows(r *Replica, combine func(own, primary ids.Position)
 // newLocator measures windows at now, in a log that ends at end.
 func (k *Keeper) newLocator(r *Replica, now time.Time, end ids.Position) retention.Locator {
 	return func(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
-		return k.locateStart(r, k.measureWindow(now, end, window), trimOffset)
+		return k.locateStart(r, k.measureWindow(r.Configuration, now, end, window), trimOffset)
 	}
 }
 
+// minWALHistoryBytes of a log of WAL stay on the nodes under any window of the policy. That log's end says which database it
+// follows and whether it is fenced, so it must never look empty. Two of PostgreSQL's segments let a receiver resume without the archive.
+const minWALHistoryBytes = 32 << 20
+
 // measureWindow returns a lower bound for the start of window in a log that ends at end.
-func (k *Keeper) measureWindow(now time.Time, end ids.Position, window topology.HistoryWindow) ids.Position {
+func (k *Keeper) measureWindow(c *topology.Configuration, now time.Time, end ids.Position, window topology.HistoryWindow) ids.Position {
+	limit := ids.UnboundedPoint.Position
+	if c.LogKind == topology.LogKindPostgres && window == c.Policy.History {
+		limit = end - min(end, minWALHistoryBytes)
+	}
 	switch {
 	case window.Bytes > 0:
-		return end - min(end, ids.Position(window.Bytes))
+		return min(limit, end-min(end, ids.Position(window.Bytes)))
 	case window.Age > 0:
-		return k.ages.findLimit(now.Add(-window.Age))
+		return min(limit, k.ages.findLimit(now.Add(-window.Age)))
 	default:
 		return 0
 	}

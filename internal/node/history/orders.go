@@ -52,9 +52,10 @@ func (p *Planner) listSources(c *Cluster, own *wire.Holding) []wire.Source {
 // makeOrder lists only the sources that concern recipient, so a directory does not grow with the number of members.
 func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wire.Source) Order {
 	assignment := p.plan.Find(recipient.ID)
-	limits := wire.Limits{Epoch: c.getEpoch(), KeepFrom: assignment.KeepFrom, PolicyFrom: p.keeper.measureWindow(c.Now, c.Saved.Position, c.Configuration.Policy.History)}
+	limits := wire.Limits{Epoch: c.getEpoch(), KeepFrom: assignment.KeepFrom}
+	limits.PolicyFrom = p.keeper.measureWindow(c.Configuration, c.Now, c.Saved.Position, c.Configuration.Policy.History)
 	if recipient.History != nil {
-		limits.OwnFrom = p.keeper.measureWindow(c.Now, c.Saved.Position, *recipient.History)
+		limits.OwnFrom = p.keeper.measureWindow(c.Configuration, c.Now, c.Saved.Position, *recipient.History)
 	}
 	directory := &wire.Directory{Epoch: limits.Epoch, SharedFrom: ids.UnboundedPoint.Position, Unavailable: p.plan.Unavailable, Verification: p.verification}
 	if recipient.History != nil {

@@ -182,7 +182,7 @@ func TestOfferedLogIsPendingUntilTheReportReflectsTheOrder(t *testing.T) {
 func TestArchivedHoldOfAnEarlierReleaseStaysInTheArchive(t *testing.T) {
 	term := startTerm(func(c *topology.Configuration) {
 		c.Policy.MaxHoldBytes, c.Policy.Archive.URL, c.Policy.Archive.Age, c.Archive.ID = 1000, "file:///archive", time.Second, "archive-1"
-		window := topology.ScopedWindow{HistoryWindow: c.Policy.Archive.GetWindow(), Scope: topology.ScopeArchive}
+		window := topology.ScopedWindow{HistoryWindow: c.GetArchiveWindow(), Scope: topology.ScopeArchive}
 		c.Baseline.Windows = append(c.Baseline.Windows, topology.BaselineWindow{ScopedWindow: window})
 		if err := json.Unmarshal([]byte(`{"archive_hold": 4000}`), &c.Members[2]); err != nil {
 			t.Fatal(err)

@@ -75,6 +75,7 @@ func collectArchive(output chan<- prometheus.Metric, status *wire.NodeStatus, co
 		view := status.Primary.Archive
 		archiveGauges.collect(output, archiveSample{view, cmp.Or(view.Extent, new(wire.ArchiveExtent)), configuration.Policy.Archive})
 	}
+	collectBackups(output, status, configuration)
 	isPresent := findArchiveFaults(status)
 	for _, fault := range []wire.ArchiveFault{wire.ArchiveNoAccess, wire.ArchiveUnreachable, wire.ArchiveFull, wire.ArchiveDamaged, wire.ArchiveCold, wire.ArchiveLogMissing, expiryFault} {
 		archiveFaultGauges.collect(output, isPresent[fault], string(fault))

@@ -170,6 +170,7 @@ func (s *problemSet) addReplica(sample *replicaSample, now time.Time) {
 	add("archive_damaged", severityCritical, faults[wire.ArchiveDamaged] || faults[wire.ArchiveLogMissing])
 	add("archive_failing", severityWarning, faults[wire.ArchiveNoAccess] || faults[wire.ArchiveUnreachable] || faults[wire.ArchiveFull] ||
 		faults[wire.ArchiveCold] || faults[expiryFault])
+	s.addBackups(sample, now)
 	hasDatabase := sample.configuration.HasDatabase()
 	add("database_login_failed", severityWarning, hasDatabase && hasLoginFailed(wire.FindReceiver(sample.receivers, wire.ReceiverStandby)))
 	primary := sample.Primary

@@ -48,6 +48,16 @@ func (s *Status) getArchiveView() *wire.ArchiveStatus {
 	return s.primary.Primary.Archive
 }
 
+// findBackupStatus returns the account of the elected uploader, or nil.
+func (s *Status) findBackupStatus() *wire.BackupStatus {
+	for _, member := range s.Members {
+		if s.Archive != nil && member.Name == s.Archive.Uploader && s.hasArchiveAccess(member.node) {
+			return member.node.Archive.Backups
+		}
+	}
+	return nil
+}
+
 // hasArchiveAccess reports whether node, which may be nil, has reached the store of the current archive.
 func (s *Status) hasArchiveAccess(node *wire.NodeStatus) bool {
 	return node != nil && node.Archive != nil && node.Archive.ID == s.Configuration.Archive.ID
@@ -271,10 +281,30 @@ func (p planner) describeArchiveChange() {
 		p.addRisk("the log at %s is no longer read, extended or expired; its objects stay", previous.URL)
 	case previous.URL != next.URL:
 		p.addNote("every node keeps the log until it is archived; 'epochlog status' shows whether the nodes reach the store")
+	case next.RecoveryWindow != previous.RecoveryWindow:
+		p.describeRecoveryWindow()
+	case p.next.GetRecoveryWindow() > 0 && next.Age != previous.Age:
+		p.addNote("archive_age has no effect while recovery_window is set")
 	case next.Age > 0 && (previous.Age == 0 || next.Age < previous.Age) && next.URL != "":
 		p.addRisk("archived log that is older than %s is deleted", units.Duration(next.Age))
 	case next.AllowsGap && !previous.AllowsGap:
 		p.addRisk("log that the archive cannot take before a disk fills is given up")
+	}
+}
+
+func (p planner) describeRecoveryWindow() {
+	previous, next := p.previous.GetRecoveryWindow(), p.next.GetRecoveryWindow()
+	switch age := p.next.Policy.Archive.Age; {
+	case next == 0 && p.next.Policy.Archive.RecoveryWindow > 0:
+		p.addNote("recovery_window takes effect once the log holds WAL and has an archive_url")
+	case next == 0 && previous > 0 && age > 0:
+		p.addRisk("archive_age applies again: trimmed WAL that is older than %s is deleted, even if a backup needs it", units.Duration(age))
+	case next > 0 && (previous == 0 || next < previous):
+		p.addRisk("the backups and the WAL that no restore to a time in the last %s needs are deleted; "+
+			"another tool's backups count only after `epochlog postgres backup register`", units.Duration(next))
+	}
+	if next > 0 && p.next.Policy.History.UntilTrim {
+		p.addNote("the nodes and the archive keep all WAL that is not trimmed, until you set history_age or history_bytes")
 	}
 }
 

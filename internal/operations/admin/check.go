@@ -35,7 +35,8 @@ type CheckOptions struct {
 	// ClientSerial is that of the caller's certificate. Only if it is set does CheckLogs cover the other clients' certificates.
 	ClientSerial string
 	// CheckBackups, if set, returns the findings of a log that only the archive can give. It is called concurrently.
-	CheckBackups func(*topology.View) []Finding
+	// reviewed is the uploader's account of the backups, or nil.
+	CheckBackups func(view *topology.View, reviewed *wire.BackupStatus) []Finding
 }
 
 // CheckReport is a verdict for a monitoring system.
@@ -62,7 +63,7 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	}
 	findings.checkLog(status, options.MaxLag)
 	if options.CheckBackups != nil && status.Writable { // Otherwise it would wait for the primary.
-		findings = append(findings, options.CheckBackups(status.Configuration)...)
+		findings = append(findings, options.CheckBackups(status.Configuration, status.findBackupStatus())...)
 	}
 	addLogFlagsToFindings(status.hintLogName, findings)
 	summary := fmt.Sprintf("%s accepts writes in epoch %d, with %d data nodes and %d witnesses",

@@ -139,6 +139,11 @@ func (c *Client) LocateLog(ctx context.Context) (*topology.View, error) {
 	return c.GetConfiguration(ctx)
 }
 
+// ReadCommittedLog returns the newest configuration of the log of known. It needs a witness majority.
+func (c *Client) ReadCommittedLog(ctx context.Context, known *topology.View) (*topology.View, error) {
+	return c.ForConfiguration(known).readLogFromWitnesses(ctx, known)
+}
+
 // readLogFromWitnesses is a linearizable read, which alone can show that a log does not exist. The first witness to finish it decides.
 func (c *Client) readLogFromWitnesses(ctx context.Context, cluster *topology.View) (*topology.View, error) {
 	endpoints := ListWitnessEndpoints(cluster)

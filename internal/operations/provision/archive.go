@@ -59,7 +59,7 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 
 // adaptPolicy makes the policy of a topology fit for log.
 func adaptPolicy(policy *topology.Policy, log ArchivedLog) error {
-	if log.Branch.Kind == topology.LogKindPostgres {
+	if log.Branch.Kind == topology.LogKindPostgres && policy.Archive.RecoveryWindow == 0 {
 		policy.History = topology.HistoryWindow{UntilTrim: true}
 	}
 	return policy.Archive.SetValue("archive_url", log.URL)
@@ -133,7 +133,7 @@ func (r *restorer) createLog(ctx context.Context, planner *placement.Planner, lo
 	}
 	if description == nil {
 		description = &archive.Description{Policy: r.policy, CreatedAt: time.Now()}
-		description.Policy.Archive.Age = 0
+		description.Policy.Archive.Age, description.Policy.Archive.RecoveryWindow = 0, 0
 		err = adaptPolicy(&description.Policy, log)
 		r.addWarning("the archive has lost the settings of log %s, so it gets the topology's policy, with archive_age forever",
 			log.GetName())

@@ -19,6 +19,8 @@ import (
 // digestBytes of WAL include the record that ends a backup, and those before it.
 const digestBytes = 8 << 10
 
+var errEndsEarlier = errors.New("its WAL ends")
+
 // Reach says how far the WAL continues a backup.
 type Reach struct {
 	// FirstOffset is the first record that the backup needs.
@@ -71,6 +73,7 @@ func (s *assessor) assess(ctx context.Context, b *Backup) error {
 	reach, err := s.findReach(ctx, b)
 	if isLackOfWAL(err) {
 		b.setProblem(StateLacksWAL, "%v", err)
+		b.isAheadOfArchive = !s.HasCluster && (errors.Is(err, errEndsEarlier) || errors.Is(err, logview.ErrEmptyLog))
 		s.assessBeforeStartOver(ctx, b)
 		return nil
 	}
@@ -122,18 +125,18 @@ func (s *assessor) findRunEnd(offset client.Offset) client.Offset {
 }
 
 func (s *assessor) findReach(ctx context.Context, b *Backup) (Reach, error) {
-	base, err := b.GetBaseBackup()
+	start, err := b.getRecoveryStart()
 	if err == nil && !s.isOpen {
 		err = s.open(ctx)
 	}
 	a := s.clusterView
 	if err == nil && !s.HasCluster {
-		a, err = s.OpenWAL(ctx, base.Start)
+		a, err = s.OpenWAL(ctx, start)
 	}
 	if err != nil {
 		return Reach{}, err
 	}
-	line, firstOffset, err := checkOwnWAL(ctx, a, b, base)
+	line, firstOffset, err := checkOwnWAL(ctx, a, b, start.SystemID)
 	if err != nil {
 		return Reach{}, err
 	}
@@ -164,12 +167,12 @@ func includes(line walformat.History, position walformat.Position) bool {
 
 // checkOwnWAL fails unless the log has the start and the end of the WAL that was saved for b.
 // It returns the history of the backup's timeline, and the first record that it needs.
-func checkOwnWAL(ctx context.Context, a *logview.View, b *Backup, base *basebackup.Backup) (walformat.History, client.Offset, error) {
-	if err := a.CheckSystemID(base.Start.SystemID); err != nil {
+func checkOwnWAL(ctx context.Context, a *logview.View, b *Backup, systemID walformat.SystemID) (walformat.History, client.Offset, error) {
+	if err := a.CheckSystemID(systemID); err != nil {
 		return nil, 0, err
 	} else if b.GetEnd().Compare(a.Last.GetEnd()) > 0 {
-		return nil, 0, fmt.Errorf("%w: its WAL ends at %s, and the backup needs that up to %s",
-			walformat.ErrMismatch, a.Last.GetEnd(), b.GetEnd())
+		return nil, 0, fmt.Errorf("%w: %w at %s, and the backup needs that up to %s",
+			walformat.ErrMismatch, errEndsEarlier, a.Last.GetEnd(), b.GetEnd())
 	}
 	line, err := a.FindHistory(ctx, b.Timeline)
 	if err != nil {
@@ -185,7 +188,7 @@ func checkOwnWAL(ctx context.Context, a *logview.View, b *Backup, base *baseback
 	} else if !isFound {
 		return nil, 0, fmt.Errorf("WAL at %s %w", from, logview.ErrReleasedWAL)
 	}
-	if err := basebackup.CheckBackupOrigin(ctx, a, line, base); err != nil {
+	if err := checkOrigin(ctx, a, line, b); err != nil {
 		return nil, 0, err
 	}
 	digest, err := digestWALEnd(ctx, a, line, &b.Descriptor)
@@ -193,6 +196,18 @@ func checkOwnWAL(ctx context.Context, a *logview.View, b *Backup, base *baseback
 		err = fmt.Errorf("%w: its WAL before %s has replaced that of the backup", walformat.ErrMismatch, b.GetEnd())
 	}
 	return line, offset, err
+}
+
+// checkOrigin leaves a registered backup to its digest, which covers the record that names its start.
+func checkOrigin(ctx context.Context, a *logview.View, line walformat.History, b *Backup) error {
+	if b.IsRegistered() {
+		return nil
+	}
+	base, err := b.GetBaseBackup()
+	if err != nil {
+		return err
+	}
+	return basebackup.CheckBackupOrigin(ctx, a, line, base)
 }
 
 func digestWALEnd(ctx context.Context, a *logview.View, line walformat.History, d *Descriptor) ([]byte, error) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
@@ -30,7 +31,9 @@ func Choose(ctx context.Context, backups []*Backup, target Target) (*Backup, err
 	searchedFrom := walformat.OpenEnd
 	for _, b := range slices.Backward(backups) {
 		reason := b.CheckRestorable()
-		if reason == nil {
+		if reason == nil && b.IsRegistered() {
+			reason = b.CheckStored()
+		} else if reason == nil {
 			var err error
 			if reason, err = target.findObstacle(ctx, b, &searchedFrom); err != nil {
 				return nil, err
@@ -92,20 +95,33 @@ func (t Target) findObstacle(ctx context.Context, b *Backup, searchedFrom *walfo
 	return nil, nil
 }
 
-// hasRestorePoint searches from the end of b to searchEnd, one segment at a time. A record may continue up to walEnd.
+// hasRestorePoint searches from the end of b to searchEnd. A record may continue up to walEnd.
 func hasRestorePoint(ctx context.Context, b *Backup, line walformat.History, searchEnd, walEnd walformat.LSN, name string) (bool, error) {
-	a := b.Reach.view
-	format, err := a.ReadFormat(ctx, line, b.StartLSN)
+	find := func(format walformat.Format, begin walformat.LSN, wal []byte) walformat.LSN {
+		return format.FindRestorePoint(begin, wal, name, b.EndLSN)
+	}
+	format, err := b.Reach.view.ReadFormat(ctx, line, b.StartLSN)
 	if err != nil {
 		return false, err
 	}
-	for from := b.EndLSN - b.EndLSN%format.PageBytes; from < searchEnd; {
+	found, err := searchWAL(ctx, b.Reach.view, format, line, walformat.Span{Begin: b.EndLSN, End: searchEnd}, walEnd, find)
+	return found != 0, err
+}
+
+// searchWAL passes the pages of span to find, at most a segment at a time, until that returns an LSN. A record may continue up to walEnd.
+func searchWAL(
+	ctx context.Context, a *logview.View, format walformat.Format, line walformat.History, span walformat.Span, walEnd walformat.LSN,
+	find func(format walformat.Format, begin walformat.LSN, wal []byte) walformat.LSN,
+) (walformat.LSN, error) {
+	for from := span.Begin - span.Begin%format.PageBytes; from < span.End; {
 		to := min(a.GetSegmentStart(from)+a.SegmentBytes, from+searchWindowBytes)
 		wal, err := a.ReadWAL(ctx, line, from, min(walEnd, to+format.PageBytes))
-		if err != nil || format.FindRestorePoint(from, wal, name, b.EndLSN) != 0 {
-			return err == nil, err
+		if err != nil {
+			return 0, err
+		} else if found := find(format, from, wal); found != 0 {
+			return found, nil
 		}
 		from = to
 	}
-	return false, nil
+	return 0, nil
 }

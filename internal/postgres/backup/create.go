@@ -34,36 +34,44 @@ type CreateOptions struct {
 // Create stores a base backup of the server that the log follows, and returns once the log has saved its WAL.
 // After a failure, it deletes what it has stored.
 func (r *Repository) Create(ctx context.Context, logClient *client.Client, options CreateOptions) (*Backup, error) {
-	server, err := r.connect(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	b := r.newBackup(time.Now())
-	b.ServerVersion = server.Conn.ParameterStatus("server_version")
-	options.OnStage("Waiting for a checkpoint")
-	if err = r.storeParts(ctx, server, b, options); err == nil {
-		options.OnStage("Waiting for the log to save the backup's WAL")
-		err = r.complete(ctx, logClient, b, options.Timeout)
-	}
-	if err != nil {
-		cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.Timeout)
-		defer cancel()
-		if r.deleteObjects(cleanupCtx, b) != nil {
-			err = fmt.Errorf("%w; to remove its objects, run `epochlog postgres backup delete %s`", err, b.ID)
-		}
-		return nil, err
-	}
-	return b, nil
-}
-
-// connect returns the first primary whose WAL the log has. That spares a long copy of another server, which complete would refuse.
-func (r *Repository) connect(ctx context.Context, options CreateOptions) (*pgserver.Server, error) {
 	a, err := r.OpenWAL(ctx, nil)
 	if errors.Is(err, logview.ErrEmptyLog) {
 		return nil, fmt.Errorf("%w; run `epochlog postgres attach --wait` first", err)
 	} else if err != nil {
 		return nil, err
 	}
+	server, err := connect(ctx, a, options)
+	if err != nil {
+		return nil, err
+	}
+	b := r.newBackup(time.Now())
+	b.ServerVersion = server.Conn.ParameterStatus("server_version")
+	options.OnStage("Waiting for a checkpoint")
+	// The backup starts with a checkpoint, and so not before the log's last section.
+	if err = r.writePin(ctx, b, a.Last.SectionOffset); err != nil {
+		_ = server.Conn.Close(ctx) // It is of no further use.
+	} else if err = r.storeParts(ctx, server, b, options); err == nil {
+		options.OnStage("Waiting for the log to save the backup's WAL")
+		err = r.complete(ctx, logClient, b, options.Timeout)
+	}
+	if err != nil {
+		return nil, r.deleteFailed(ctx, b, options.Timeout, err)
+	}
+	return b, nil
+}
+
+// deleteFailed returns cause, which has ended the creation of b.
+func (r *Repository) deleteFailed(ctx context.Context, b *Backup, timeout time.Duration, cause error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	if r.deleteObjects(ctx, b) != nil {
+		return fmt.Errorf("%w; to remove its objects, run `epochlog postgres backup delete %s`", cause, b.ID)
+	}
+	return cause
+}
+
+// connect returns the first primary whose WAL the log has. That spares a long copy of another server, which complete would refuse.
+func connect(ctx context.Context, a *logview.View, options CreateOptions) (*pgserver.Server, error) {
 	hosts, err := pgserver.ParseHosts(options.DSNs, applicationName)
 	if err != nil {
 		return nil, err
@@ -139,6 +147,11 @@ func (r *Repository) complete(ctx context.Context, logClient *client.Client, b *
 	if err := basebackup.CheckBackupOrigin(ctx, a, a.History, base); err != nil {
 		return err
 	}
+	return r.finishDescriptor(ctx, a, b, time.Now())
+}
+
+// finishDescriptor stores that of b, whose WAL a has, and which was complete by finishedAt. It fails unless b then counts.
+func (r *Repository) finishDescriptor(ctx context.Context, a *logview.View, b *Backup, finishedAt time.Time) (err error) {
 	if b.WALDigest, err = digestWALEnd(ctx, a, a.History, &b.Descriptor); err != nil {
 		return err
 	}
@@ -147,7 +160,7 @@ func (r *Repository) complete(ctx context.Context, logClient *client.Client, b *
 	if err != nil {
 		return err
 	}
-	if b.FinishedAt = time.Now().UTC().Truncate(time.Microsecond); lastCommitTime.After(b.FinishedAt) {
+	if b.FinishedAt = finishedAt.UTC().Truncate(time.Microsecond); lastCommitTime.After(b.FinishedAt) {
 		b.FinishedAt = lastCommitTime
 	}
 	if err := r.writeDescriptor(ctx, b); err != nil {

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/storage/archive"
@@ -13,32 +16,48 @@ import (
 // abandonedAge is the time without a new object after which an incomplete backup is not running.
 const abandonedAge = 24 * time.Hour
 
-// ErrLastBackup refuses a deletion.
-var ErrLastBackup = errors.New("no other backup can be restored to the end of the log")
+// These refuse a deletion.
+var (
+	ErrLastBackup     = errors.New("no other backup can be restored to the end of the log")
+	ErrNeededByWindow = errors.New("recovery_window needs this backup")
+)
 
-// DeleteUnlessLast deletes b, but fails with ErrLastBackup if no other backup replaces it and allowsLast is false.
-// It marks b before it looks for another, so of two concurrent calls at least one sees the other's mark.
+// DeleteUnlessLast deletes b. Unless allowsLast is true, it fails with ErrLastBackup or ErrNeededByWindow if no other backup replaces it.
+// It marks b before it looks for another, so of two concurrent deletions or expiries at least one sees the other's mark.
 func (r *Repository) DeleteUnlessLast(ctx context.Context, b *Backup, allowsLast bool) error {
-	if allowsLast || !b.Reach.IsLogEnd || b.IsInherited {
+	mayBeNeeded := b.Reach.IsLogEnd || r.RecoveryWindow > 0 && b.State == StateRestorable
+	if allowsLast || !mayBeNeeded || b.IsInherited {
 		return r.deleteObjects(ctx, b)
 	}
 	markKey := b.directory + "/" + deletionPrefix + generateSuffix()
 	if err := r.createObject(ctx, markKey, []byte("\n")); err != nil {
 		return err
 	}
-	backups, err := r.List(ctx)
-	if err == nil {
-		err = ErrLastBackup
+	others, err := r.List(ctx)
+	others = slices.DeleteFunc(others, func(other *Backup) bool {
+		return other.ID == b.ID || other.isMarkedForDeletion || other.IsRegistered() && !b.IsRegistered()
+	})
+	if err == nil && b.Reach.IsLogEnd {
+		err = r.checkAnyReplacement(ctx, others, ErrLastBackup, func(other *Backup) bool { return other.Reach.IsLogEnd })
 	}
-	for _, other := range backups {
-		if !other.Reach.IsLogEnd || other.isMarkedForDeletion {
-			continue
-		}
-		if err = r.checkReplacement(ctx, other); err == nil {
-			return r.deleteObjects(ctx, b)
-		}
+	if err == nil && r.RecoveryWindow > 0 {
+		err = r.checkWindowWithout(ctx, b, others)
+	}
+	if err == nil {
+		return r.deleteObjects(ctx, b)
 	}
 	return errors.Join(err, r.getStore().Delete(context.WithoutCancel(ctx), markKey))
+}
+
+// checkAnyReplacement returns refusal if isSuitable accepts none of others.
+func (r *Repository) checkAnyReplacement(ctx context.Context, others []*Backup, refusal error, isSuitable func(*Backup) bool) error {
+	err := refusal
+	for _, other := range others {
+		if err != nil && isSuitable(other) {
+			err = r.checkReplacement(ctx, other)
+		}
+	}
+	return err
 }
 
 // checkReplacement fails unless b outlasts the loss of the cluster, and the removal of an ancestor's objects.
@@ -68,7 +87,7 @@ func (r *Repository) DeleteAbandoned(ctx context.Context, backups []*Backup, now
 	return nil
 }
 
-// deleteObjects removes a backup in any state. An interruption leaves an incomplete one.
+// deleteObjects removes a backup in any state. An interruption leaves an incomplete one, with its marks.
 func (r *Repository) deleteObjects(ctx context.Context, b *Backup) error {
 	if b.IsInherited {
 		return fmt.Errorf("backup %s belongs to the cluster from which this one was restored, whose objects it never deletes", b.ID)
@@ -76,13 +95,25 @@ func (r *Repository) deleteObjects(ctx context.Context, b *Backup) error {
 	if err := r.getStore().Delete(ctx, b.directory+"/"+descriptorName); err != nil {
 		return err
 	}
+	var markKeys []string
 	group, groupCtx := newWorkerGroup(ctx, DefaultJobCount())
 	for entry, err := range archive.ListEntries(groupCtx, r.getStore(), b.directory) {
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
-		} else if keyPattern.MatchString(entry.Key) {
+		} else if !keyPattern.MatchString(entry.Key) {
+			continue
+		}
+		if strings.HasPrefix(path.Base(entry.Key), deletionPrefix) {
+			markKeys = append(markKeys, entry.Key)
+		} else {
 			group.Go(func() error { return r.getStore().Delete(groupCtx, entry.Key) })
 		}
 	}
-	return group.Wait()
+	err := group.Wait()
+	for _, key := range markKeys {
+		if err == nil {
+			err = r.getStore().Delete(ctx, key)
+		}
+	}
+	return err
 }

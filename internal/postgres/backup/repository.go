@@ -9,9 +9,11 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/basebackup"
 	"github.com/epochlog/epochlog/internal/postgres/datadir"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
@@ -29,13 +31,18 @@ const (
 	descriptorName = "backup.json"
 	// damageName exists from a failed verification until one succeeds.
 	damageName = "damaged"
-	// deletionPrefix starts the name of a mark of DeleteUnlessLast. The backup counts, but justifies no other's deletion.
+	// deletionPrefix starts the name of a mark of DeleteUnlessLast or Expire. The backup counts, but justifies no other's deletion.
 	deletionPrefix = "deleting-"
-	idLayout       = "20060102T150405Z"
+	// pinPrefix precedes an offset before which the backup needs no record. That object is stored first, and stays.
+	pinPrefix = "pin-"
+	// verifiedName exists once an expiry has read the whole backup.
+	verifiedName = "verified"
+	idLayout     = "20060102T150405Z"
 )
 
 var (
-	keyPattern = regexp.MustCompile(`/(\d{8}T\d{6}Z-[A-Z2-7]{6})/(\d{8}\.tar\.zst|backup\.json|damaged|deleting-[A-Z2-7]{6})$`)
+	keyPattern = regexp.MustCompile(
+		`/(\d{8}T\d{6}Z-[A-Z2-7]{6})/(\d{8}\.tar\.zst|backup\.json|damaged|verified|deleting-[A-Z2-7]{6}|pin-[0-9a-f]{16})$`)
 
 	// ErrUnknownBackup reports an ID of which the archive has no object.
 	ErrUnknownBackup = errors.New("the archive has no such backup")
@@ -52,6 +59,8 @@ type Repository struct {
 	HasCluster bool
 	// OpenArchivedWAL, which is set with HasCluster, is OpenWAL without the cluster. Only that reads the WAL before a start-over.
 	OpenArchivedWAL func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error)
+	// RecoveryWindow is the policy's, or 0 if that has none or is unknown.
+	RecoveryWindow time.Duration
 }
 
 // Descriptor is the object that completes a backup.
@@ -63,7 +72,7 @@ type Descriptor struct {
 	StartLSN  walformat.LSN `json:"start_lsn"`
 	EndLSN    walformat.LSN `json:"end_lsn"`
 	WALDigest []byte        `json:"wal_digest"`
-	StartedAt time.Time     `json:"started_at"`
+	StartedAt time.Time     `json:"started_at,omitzero"`
 	// FinishedAt is not before any commit up to EndLSN, so it is the earliest target time.
 	FinishedAt time.Time `json:"finished_at"`
 	// Tablespaces maps an OID to the directory that it had.
@@ -74,6 +83,18 @@ type Descriptor struct {
 	PartCount   int   `json:"part_count"`
 	ByteCount   int64 `json:"byte_count"`
 	StoredBytes int64 `json:"stored_bytes"`
+	// Registration is set if another tool keeps the files. There are then no parts, and Control is empty.
+	Registration *Registration `json:"registration,omitempty"`
+}
+
+// IsRegistered reports whether another tool keeps the backup's files.
+func (d *Descriptor) IsRegistered() bool { return d.Registration != nil }
+
+func (d *Descriptor) getRecoveryStart() (*datadir.RecoveryStart, error) {
+	if !d.IsRegistered() {
+		return datadir.ParseRecoveryStart(d.Control)
+	}
+	return &datadir.RecoveryStart{SystemID: d.Registration.SystemID, Position: walformat.Position{Timeline: d.Timeline, LSN: d.StartLSN}}, nil
 }
 
 // GetEnd returns the position at which the backup becomes consistent.
@@ -111,7 +132,9 @@ type Backup struct {
 	// IsBeforeStartOver is true for StateLacksWAL if the archive alone still restores the backup.
 	IsBeforeStartOver bool
 
-	directory string
+	// isAheadOfArchive is true for StateLacksWAL if the backup's WAL may be yet to be uploaded.
+	isAheadOfArchive bool
+	directory        string
 	listing
 }
 
@@ -121,8 +144,10 @@ type listing struct {
 	partBytes                      int64
 	hasDescriptor, isMarkedDamaged bool
 	isMarkedForDeletion            bool
-	isCold                         bool
-	writtenAt                      time.Time
+	isCold, isVerified, hasPin     bool
+	pinOffset                      client.Offset
+	// writtenAt is the time of the newest object, and completedAt that of the descriptor, by the store's clock.
+	writtenAt, completedAt time.Time
 }
 
 func (l *listing) add(name string, entry archive.Entry) {
@@ -130,7 +155,12 @@ func (l *listing) add(name string, entry archive.Entry) {
 	case strings.HasPrefix(name, deletionPrefix):
 		l.isMarkedForDeletion = true
 	case name == descriptorName:
-		l.hasDescriptor = true
+		l.hasDescriptor, l.completedAt = true, entry.StoredAt
+	case name == verifiedName:
+		l.isVerified = true
+	case strings.HasPrefix(name, pinPrefix):
+		offset, _ := strconv.ParseUint(name[len(pinPrefix):], 16, 64) // It has matched keyPattern.
+		l.hasPin, l.pinOffset = true, client.Offset(offset)
 	case name == damageName:
 		l.isMarkedDamaged = true
 	default:
@@ -164,6 +194,15 @@ func (b *Backup) CheckRestorable() error {
 		return nil
 	}
 	return fmt.Errorf("backup %s %w: %s", b.ID, ErrNotRestorable, b.Problem)
+}
+
+// CheckStored fails for a backup that only another tool can restore.
+func (b *Backup) CheckStored() error {
+	if !b.IsRegistered() {
+		return nil
+	}
+	return fmt.Errorf("another tool keeps the files of backup %s, as %q; restore them with that tool, "+
+		"and set restore_command to `epochlog postgres restore-wal %%f %%p`", b.ID, b.Registration.Name)
 }
 
 func (r *Repository) getStore() archive.Store { return r.Snapshot.GetStore() }
@@ -203,17 +242,27 @@ func (r *Repository) List(ctx context.Context) ([]*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
+	return r.assessListed(ctx, backups)
+}
+
+// assessListed completes the result of listObjects.
+func (r *Repository) assessListed(ctx context.Context, backups []*Backup) ([]*Backup, error) {
 	assessor := assessor{Repository: r}
 	for _, b := range backups {
-		if err = r.checkObjects(ctx, b); err == nil && b.State == "" {
+		err := r.checkObjects(ctx, b)
+		if err == nil && b.State == "" {
 			err = assessor.assess(ctx, b)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("backup %s: %w", b.ID, err)
 		}
 	}
-	slices.SortFunc(backups, func(a, b *Backup) int { return cmp.Or(a.GetEnd().Compare(b.GetEnd()), strings.Compare(a.ID, b.ID)) })
+	sortByEnd(backups)
 	return backups, nil
+}
+
+func sortByEnd(backups []*Backup) {
+	slices.SortFunc(backups, func(a, b *Backup) int { return cmp.Or(a.GetEnd().Compare(b.GetEnd()), strings.Compare(a.ID, b.ID)) })
 }
 
 // checkObjects reads the descriptor, and sets the state if the listing contradicts it.
@@ -274,6 +323,11 @@ func (r *Repository) writeDescriptor(ctx context.Context, b *Backup) error {
 	return r.createObject(ctx, b.directory+"/"+descriptorName, encoded)
 }
 
+// writePin keeps an expiry from the WAL that b may need.
+func (r *Repository) writePin(ctx context.Context, b *Backup, offset client.Offset) error {
+	return r.createObject(ctx, fmt.Sprintf("%s/%s%016x", b.directory, pinPrefix, uint64(offset)), []byte("\n"))
+}
+
 // createObject takes an existing object for its own, after a lost response: the key has the backup's random ID.
 func (r *Repository) createObject(ctx context.Context, key string, content []byte) error {
 	if err := archive.CreateObject(ctx, r.getStore(), key, content); err != nil && !errors.Is(err, archive.ErrExists) {
@@ -298,4 +352,9 @@ func FindCurrent(backups []*Backup) *Backup {
 		}
 	}
 	return nil
+}
+
+// ListStored returns those of backups whose files are in the archive.
+func ListStored(backups []*Backup) []*Backup {
+	return slices.DeleteFunc(slices.Clone(backups), func(b *Backup) bool { return b.IsRegistered() })
 }

@@ -9,7 +9,7 @@ import (
 // Verify reads every part of b and the WAL that makes it consistent, and updates its state. An error says nothing about the backup.
 // It also stores whether the parts are damaged, for other commands. markErr is the failure of that, as with read-only access.
 func (r *Repository) Verify(ctx context.Context, b *Backup, jobCount int, progress Progress) (markErr, err error) {
-	if b.PartCount == 0 {
+	if b.PartCount == 0 && !b.IsRegistered() {
 		return nil, nil // It has no descriptor.
 	}
 	err = r.ReadExtents(ctx, b, jobCount, progress, func(Extent) error { return nil })

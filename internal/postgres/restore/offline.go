@@ -49,6 +49,12 @@ func (o *Options) openOffline(ctx context.Context, start *datadir.RecoveryStart)
 	if err != nil {
 		return nil, err
 	}
+	return o.openOfflineIn(ctx, snapshot, start)
+}
+
+func (o *Options) openOfflineIn(
+	ctx context.Context, snapshot *objectarchive.Snapshot, start *datadir.RecoveryStart,
+) (*logview.View, error) {
 	log := offlineLog{snapshot, semaphore.NewWeighted(objectarchive.BudgetBytes), snapshot.First, snapshot.Last.End.Offset}
 	a, err := logview.OpenViewOf(ctx, log, o.Source)
 	if err == nil && (reachesBackTo(a, start) || snapshot.Branch.TrimOffset == 0) || err != nil && !hasNoUsableEnd(err) {

@@ -36,7 +36,7 @@ func OpenBackups(
 ) (*backup.Repository, error) {
 	if logClient == nil {
 		snapshot, err := options.openSnapshot(ctx)
-		return &backup.Repository{Snapshot: snapshot, OpenWAL: options.openOffline}, err
+		return NewArchivedBackups(snapshot, options), err
 	}
 	url := configuration.Policy.Archive.URL
 	if url == "" {
@@ -56,7 +56,18 @@ func OpenBackups(
 	archived := options
 	archived.ArchiveURL, archived.Cluster, archived.ArchiveLogID = url, configuration.Cluster, configuration.Log
 	archived.LogName, archived.Node, archived.Site = "", "", ""
-	return &backup.Repository{Snapshot: snapshot, OpenWAL: openWAL, HasCluster: true, OpenArchivedWAL: archived.openOffline}, nil
+	return &backup.Repository{
+		Snapshot: snapshot, OpenWAL: openWAL, HasCluster: true, OpenArchivedWAL: archived.openOffline,
+		RecoveryWindow: configuration.GetRecoveryWindow(),
+	}, nil
+}
+
+// NewArchivedBackups judges every backup by the WAL of snapshot, so that no upload in between passes for the end of a gap.
+func NewArchivedBackups(snapshot *objectarchive.Snapshot, options Options) *backup.Repository {
+	openWAL := func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error) {
+		return options.openOfflineIn(ctx, snapshot, start)
+	}
+	return &backup.Repository{Snapshot: snapshot, OpenWAL: openWAL}
 }
 
 // Fetch says how a backup is read from the archive.

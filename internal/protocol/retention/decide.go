@@ -213,7 +213,7 @@ func (d *decision) findWindows() {
 		return
 	}
 	first := d.locate(topology.HistoryWindow{UntilTrim: true}, configuration.Archive.StartOffset)
-	for _, start := range append(slices.Clip(d.Windows), d.Locate(configuration.Policy.Archive.GetWindow(), 0)) {
+	for _, start := range append(slices.Clip(d.Windows), d.Locate(configuration.GetArchiveWindow(), 0)) {
 		d.archive.Windows = append(d.archive.Windows, ids.Point{Position: max(start.Position, first.Position), Offset: max(start.Offset, first.Offset)})
 	}
 }
@@ -278,7 +278,7 @@ func (d *decision) selectEarlyUnreadable(set ids.RangeSet) ids.RangeSet {
 	if d.archive == nil || len(d.archive.EarlyUnreadable) == 0 {
 		return nil
 	}
-	return set.Intersect(d.archive.EarlyUnreadable).SelectFrom(d.locate(d.Configuration.Policy.Archive.GetWindow(), d.Configuration.ForcedTrimOffset))
+	return set.Intersect(d.archive.EarlyUnreadable).SelectFrom(d.locate(d.Configuration.GetArchiveWindow(), d.Configuration.ForcedTrimOffset))
 }
 
 // mayHaveLog is false for an Unknown holder that is new, and so empty.
@@ -406,7 +406,7 @@ func (d *decision) findKept() {
 	for index := range d.Assignments {
 		a := &d.Assignments[index]
 		if a == d.archive {
-			a.KeepFrom = min(claimedFrom, d.Locate(d.Configuration.Policy.Archive.GetWindow(), 0).Position)
+			a.KeepFrom = min(claimedFrom, d.Locate(d.Configuration.GetArchiveWindow(), 0).Position)
 			continue
 		}
 		kept := held

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"net/url"
 	"path"
 	"regexp"
@@ -22,6 +23,8 @@ type ArchivePolicy struct {
 	Interval time.Duration `json:"interval_ns,omitempty"`
 	// Age, if positive, is the archive's history window.
 	Age time.Duration `json:"age_ns,omitempty"`
+	// RecoveryWindow, if positive, is how far back a database stays restorable. It replaces Age while the log holds WAL.
+	RecoveryWindow time.Duration `json:"recovery_window_ns,omitempty"`
 	// AllowsGap gives the archive's hold up before it fills a disk.
 	AllowsGap bool `json:"allows_gap,omitempty"`
 }
@@ -109,9 +112,18 @@ func (p ArchivePolicy) GetInterval() time.Duration {
 	return p.Interval
 }
 
-// GetWindow returns archive_age as a history window.
-func (p ArchivePolicy) GetWindow() HistoryWindow {
-	return HistoryWindow{Age: p.Age, UntilTrim: p.Age == 0}
+// GetRecoveryWindow returns recovery_window, or 0 unless the log holds WAL and has an archive.
+func (c *Configuration) GetRecoveryWindow() time.Duration {
+	if c.LogKind != LogKindPostgres || c.Policy.Archive.URL == "" {
+		return 0
+	}
+	return c.Policy.Archive.RecoveryWindow
+}
+
+// GetArchiveWindow returns the log that the archive keeps at least. Under a recovery window, its backups keep more.
+func (c *Configuration) GetArchiveWindow() HistoryWindow {
+	age := cmp.Or(c.GetRecoveryWindow(), c.Policy.Archive.Age)
+	return HistoryWindow{Age: age, UntilTrim: age == 0}
 }
 
 // GetLagLimit returns the lag from which the archive counts as slow.
@@ -126,10 +138,13 @@ func (p ArchivePolicy) validate() error {
 	if err := checkRange("archive_age", p.Age, 0, 100*365*24*time.Hour); err != nil {
 		return err
 	}
+	if err := checkRange("recovery_window", p.RecoveryWindow, 0, 100*365*24*time.Hour); err != nil {
+		return err
+	}
 	return checkRange("archive_interval", p.GetInterval(), 100*time.Millisecond, 24*time.Hour)
 }
 
-// SetValue sets one of the keys that start with "archive_".
+// SetValue sets recovery_window, or one of the keys that start with "archive_".
 func (p *ArchivePolicy) SetValue(key, value string) (err error) {
 	switch key {
 	case "archive_url":
@@ -148,6 +163,12 @@ func (p *ArchivePolicy) SetValue(key, value string) (err error) {
 				return Refuse("expected a positive duration with its unit (30d) or forever")
 			}
 		}
+	case "recovery_window":
+		if p.RecoveryWindow = 0; value != "none" {
+			if p.RecoveryWindow, err = units.ParseDuration(value); err != nil || p.RecoveryWindow <= 0 {
+				return Refuse("expected a positive duration with its unit (35d) or none")
+			}
+		}
 	case "archive_on_full":
 		if p.AllowsGap = value == "gap"; !p.AllowsGap && value != "refuse" {
 			return Refuse("expected refuse or gap")
@@ -158,7 +179,10 @@ func (p *ArchivePolicy) SetValue(key, value string) (err error) {
 
 func (p ArchivePolicy) addValues(values map[string]string) {
 	values["archive_url"], values["archive_age"], values["archive_on_full"] = "none", "forever", "refuse"
-	values["archive_interval"] = units.Duration(p.GetInterval()).String()
+	values["archive_interval"], values["recovery_window"] = units.Duration(p.GetInterval()).String(), "none"
+	if p.RecoveryWindow > 0 {
+		values["recovery_window"] = units.Duration(p.RecoveryWindow).String()
+	}
 	if p.URL != "" {
 		values["archive_url"] = p.URL
 	}
@@ -190,7 +214,7 @@ func (c *Configuration) requestArchiveURL(change Change) error {
 	default:
 		c.Archive.RetiringEpoch, c.Archive.NextURL = c.Epoch+1, requested.URL
 	}
-	return nil
+	return c.checkHistoryWindow()
 }
 
 func (c *Configuration) replaceArchive(nextURL string) {

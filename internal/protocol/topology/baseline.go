@@ -120,7 +120,7 @@ func (c *Configuration) ListWindows() []ScopedWindow {
 		}
 	}
 	if c.Policy.Archive.URL != "" {
-		windows = append(windows, ScopedWindow{c.Policy.Archive.GetWindow(), ScopeArchive})
+		windows = append(windows, ScopedWindow{c.GetArchiveWindow(), ScopeArchive})
 	}
 	return windows
 }

@@ -184,7 +184,7 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 		a.subject.Held = a.subject.Ranges
 	}
 	if subject == ArchiveHolder {
-		a.hasSuccessor, a.hiddenEnd = c.isWindowKeptWithout(subject, new(c.Policy.Archive.GetWindow())), c.TrimOffset
+		a.hasSuccessor, a.hiddenEnd = c.isWindowKeptWithout(subject, new(c.GetArchiveWindow())), c.TrimOffset
 		if a.ownStart = (ids.Point{Offset: c.ForcedTrimOffset}); a.subject.Epoch == c.Epoch {
 			raisePoint(&a.ownStart, a.subject.OwnStart)
 		}
@@ -236,7 +236,7 @@ func (a *assessment) addHolder(c *Configuration, entry Copy, window *HistoryWind
 	switch member := c.FindMember(entry.Member); {
 	case window == nil:
 	case member == nil:
-		if !a.hasSuccessor && c.Policy.Archive.GetWindow().Includes(*window) {
+		if !a.hasSuccessor && c.GetArchiveWindow().Includes(*window) {
 			a.hasSuccessor, a.archive, a.archiveStart = true, &entry, c.Archive.StartOffset
 		}
 	case c.keepsWindow(nil, window):

@@ -12,7 +12,7 @@ const (
 	// LogKindRecords holds the records of any writer.
 	LogKindRecords LogKind = "records"
 	// LogKindPostgres holds one database's WAL. It takes appends only from clients
-	// that declare this kind, and keeps its history until it is trimmed.
+	// that declare this kind, and keeps its history until it is trimmed, unless it has a recovery window.
 	LogKindPostgres LogKind = "postgres"
 )
 
@@ -22,18 +22,20 @@ func setLogKind(c *Configuration, change Change) error {
 		return Refuse("unknown log kind %.64q", change.LogKind)
 	case c.LogKind == change.LogKind || c.LogKind == LogKindPostgres:
 		return Refuse("the log's kind is already %s", c.LogKind)
-	case change.LogKind == LogKindPostgres:
+	}
+	if c.LogKind = change.LogKind; c.checkHistoryWindow() != nil {
 		c.Policy.History = HistoryWindow{UntilTrim: true}
 	}
-	c.LogKind = change.LogKind
 	return nil
 }
 
-// checkHistoryWindow refuses a policy that would release WAL by size or age.
+// checkHistoryWindow refuses a policy that would release WAL by size or age, unless the archive keeps what the backups need.
 func (c *Configuration) checkHistoryWindow() error {
-	if c.LogKind == LogKindPostgres && !c.Policy.History.UntilTrim {
+	isArchiveEnding := c.Archive.RetiringEpoch != 0 && c.Archive.NextURL == ""
+	if c.LogKind == LogKindPostgres && !c.Policy.History.UntilTrim && (c.GetRecoveryWindow() == 0 || isArchiveEnding) {
 		return Refuse("the log holds PostgreSQL WAL, and a window by size or age would release WAL that a base backup needs; " +
-			"release WAL with `epochlog postgres trim BACKUP_DIRECTORY`")
+			"such a window requires archive_url and recovery_window; without them, set history_until_trim, " +
+			"and release WAL with `epochlog postgres trim BACKUP_DIRECTORY`")
 	}
 	return nil
 }

@@ -198,6 +198,8 @@ type ArchiveReport struct {
 	Suspects *ArchiveSuspects `json:"suspects,omitempty"`
 	// Stalled is the log of the objects of which a read has stalled, and has no result yet. It is immutable.
 	Stalled *ids.RangeSet `json:"stalled,omitempty"`
+	// Backups is set on the uploader of a log of WAL, after its first review of them.
+	Backups *BackupStatus `json:"backups,omitempty"`
 }
 
 // GetStalled returns nil if Stalled is nil.

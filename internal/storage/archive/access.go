@@ -23,6 +23,8 @@ type Access struct {
 	// ReadClock is for Task.ReadClock, and GenerateID for a new Identity.
 	ReadClock  func() time.Time
 	GenerateID func() string
+	// ReviewBackups may be nil.
+	ReviewBackups BackupReviewer
 	// Budget bounds the memory of the host's reads of the archive. It may be nil.
 	Budget *semaphore.Weighted
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // ReadOwnSnapshot is ReadSnapshot for a log of a running cluster. The result may have no segment.
@@ -64,3 +66,20 @@ func (s *Snapshot) ListCurrentRanges(ctx context.Context) (ids.RangeSet, error) 
 	readable, _, err := current.ListRanges(ctx)
 	return readable, err
 }
+
+// BackupReview is what the uploader of a log of WAL knows of its base backups. It is immutable.
+type BackupReview struct {
+	Status wire.BackupStatus
+	// KeepOffset is the first record that a backup needs, or 0 if no WAL may expire.
+	KeepOffset ids.Offset
+	// NextExpiryDelay, if positive, is when time alone may let more expire.
+	NextExpiryDelay time.Duration
+	// ListingDigest identifies the backups' objects. It is empty if more WAL may change the result.
+	ListingDigest string
+}
+
+// BackupReviewer judges the backups in store, and deletes those that the recovery window of configuration does not need.
+// It returns previous, which may be nil, if that has the present ListingDigest. With an error, the result may be nil.
+type BackupReviewer func(
+	ctx context.Context, store Store, configuration *topology.Configuration, previous *BackupReview,
+) (*BackupReview, error)

@@ -6,13 +6,32 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // maxPassDeletions keeps expiry from delaying uploads for long.
 const maxPassDeletions = 4 * maxPassSegments
 
+// expiryLimits is all that an expiry by backups depends on, so it needs no periodic request.
+type expiryLimits struct {
+	offset   ids.Offset
+	position ids.Position
+}
+
+// getExpiryLimits spares the last segment, from which a cluster is restored.
+func (u *Uploader) getExpiryLimits(task *Task) expiryLimits {
+	limits := expiryLimits{topology.UnboundedOffset, min(task.KeepFrom, u.last.Start.Position)}
+	if task.ExpiresByBackups {
+		limits.offset = task.KeepOffset
+	}
+	return limits
+}
+
 func (u *Uploader) isExpiryDue(task *Task) bool {
 	if !u.expiredAt.IsZero() && u.isDeferred(task) {
+		return false
+	}
+	if task.ExpiresByBackups && (task.KeepOffset == 0 || u.last != nil && u.getExpiryLimits(task) == u.finishedLimits) {
 		return false
 	}
 	return task.MaxAge > 0 && u.last != nil && task.Now.Sub(u.expiredAt).Abs() >= min(task.MaxAge/8, task.AuditInterval)
@@ -26,6 +45,9 @@ func (u *Uploader) expireSegments(ctx context.Context, l *Log, _ Source, task *T
 	hasMore, err := u.advanceExpiry(ctx, l, task)
 	if u.expiryError, u.expiredAt = err, (time.Time{}); err != nil || !hasMore {
 		u.expiredAt = task.Now
+	}
+	if err == nil && !hasMore {
+		u.finishedLimits = u.getExpiryLimits(task)
 	}
 	return nil
 }
@@ -54,9 +76,9 @@ func (u *Uploader) advanceExpiry(ctx context.Context, l *Log, task *Task) (hasMo
 	return true, err
 }
 
-// mayExpire spares the last segment, from which a cluster is restored.
 func (u *Uploader) mayExpire(segment *Segment, task *Task) bool {
-	return segment.End.Position <= min(task.KeepFrom, u.last.Start.Position)
+	limits := u.getExpiryLimits(task)
+	return segment.End.Position <= limits.position && segment.End.Offset <= limits.offset
 }
 
 // exceedsMaxAge takes a segment for no newer than its object, since the primary's clock may have been ahead.
@@ -76,13 +98,17 @@ func (u *Uploader) findExpiredEnd(ctx context.Context, l *Log, task *Task) (end 
 	// Log that nobody has or claims needs no second clock. The record of its expiry may have been lost.
 	unclaimed := task.Absent.Subtract(ids.NewSuffix(ids.Point{Position: task.KeepFrom}).Subtract(task.Unowed))
 	for segment, err := range l.listAfter(ctx, end) {
-		if hole := ids.NewRangeSet(ids.Range{First: end, End: segment.Start}); len(hole) > 0 && len(hole.Subtract(unclaimed)) == 0 && task.exceedsMaxAge(&segment) {
+		hole, isOld := ids.NewRangeSet(ids.Range{First: end, End: segment.Start}), task.exceedsMaxAge(&segment)
+		if task.ExpiresByBackups {
+			isOld = segment.Start.Offset <= task.KeepOffset
+		}
+		if err == nil && len(hole) > 0 && len(hole.Subtract(unclaimed)) == 0 && isOld {
 			end = segment.Start
 		}
 		if count++; err != nil || !u.mayExpire(&segment, task) || count > auditSegmentCount {
 			return end, err
 		}
-		if task.exceedsMaxAge(&segment) && storeTime.Sub(segment.StoredAt) > task.MaxAge {
+		if task.ExpiresByBackups || isOld && storeTime.Sub(segment.StoredAt) > task.MaxAge {
 			end = segment.End
 		}
 	}

@@ -79,3 +79,6 @@ func callWithTimeout[T any](parent context.Context, timeout time.Duration, call 
 		}
 	})
 }
+
+// WithTimeout applies StoreOptions.Timeout to a store that is open.
+func WithTimeout(store Store, timeout time.Duration) Store { return timeoutStore{store, timeout} }

@@ -54,6 +54,9 @@ type Task struct {
 	// MaxAge, if positive, expires the segments that are older and end by KeepFrom.
 	MaxAge   time.Duration
 	KeepFrom ids.Position
+	// If ExpiresByBackups is true, BackupReview.KeepOffset takes the place of the segments' age.
+	ExpiresByBackups bool
+	KeepOffset       ids.Offset
 	// Suspects and Recheck are those of wire.ArchiveOrder.
 	Suspects wire.ArchiveSuspects
 	Recheck  wire.ArchiveRecheck
@@ -104,6 +107,8 @@ type Uploader struct {
 	duplicateCount      int
 	expiredAt           time.Time
 	expiryError         error
+	// finishedLimits are those of the last expiry that has left nothing to do.
+	finishedLimits expiryLimits
 
 	staging  staging
 	extent   atomic.Pointer[wire.ArchiveExtent]
