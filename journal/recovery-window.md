@@ -52,6 +52,11 @@ Two new databases can have backups at the same LSNs, whose labels it cannot tell
 
 Nobody can verify such a backup, and the archive alone does not restore it. So it expires only other registrations, and WAL that no stored backup needs.
 
+## The very end of a backup
+
+A recovery that replays no commit cannot prove its lineage, and the receiver's marker can follow the end of a small backup. So the earliest time of a window could be restored, but not attached.
+`create` now commits a marker after the checkpoint, before it reads the first file. The server cannot end the backup until then, since even an empty database exceeds the sockets' buffers. Another tool's backup keeps that flaw.
+
 ## Tests
 
 On two timelines, an expiry makes 306 requests. Failing each one, once and for good, left the window restorable and the next expiry complete; that took 54 s for each kind. By default the tests crash at each write, which gives the same states,

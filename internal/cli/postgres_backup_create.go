@@ -185,6 +185,10 @@ func (c *backupCreator) createBackup(command *cobra.Command, log *admin.Client, 
 	defer line.finish()
 	options.JobCount, options.Progress = c.jobs.getCount(), showBytes(line, creation.Log+": Copying")
 	options.OnStage = func(stage string) { line.showStage(creation.Log + ": " + stage) }
+	options.OnWarning = func(text string) {
+		line.finish()
+		printProgress(command, "WARNING: %s: %s", creation.Log, sanitizeText(text))
+	}
 	created, err := repository.Create(ctx, logClient, options)
 	if err == nil {
 		creation.Backup = new(describeBackup(created))

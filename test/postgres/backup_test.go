@@ -30,6 +30,7 @@ type listedBackup struct {
 	ID            string       `json:"id"`
 	State         backup.State `json:"state"`
 	ReachesLogEnd bool         `json:"reaches_log_end"`
+	EndLSN        string       `json:"end_lsn"`
 }
 
 type backupList struct {

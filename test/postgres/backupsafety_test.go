@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -96,4 +98,32 @@ func TestPostgresDrillAndStandbyIgnoreTheOriginalsConnections(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "the number of files that the drill left", len(entries), 0)
 	drill.expectFailure("a drill writes nothing outside its own directory")
+}
+
+func TestPostgresRecoveryToTheEndOfAnIdleBackupProvesItsLineage(t *testing.T) {
+	t.Parallel()
+	f, _ := newArchivingFixture(t)
+	primary, receiver := f.startPrimary(quietSetting)
+	primary.execute("INSERT INTO commits VALUES (1)")
+	// The receiver's own empty transaction then follows the backup's end.
+	require.NoError(t, receiver.command.Process.Signal(syscall.SIGSTOP))
+	t.Cleanup(func() { _ = receiver.command.Process.Signal(syscall.SIGCONT) })
+	creation := startProcess(t, clustertest.NewCommand(context.WithoutCancel(t.Context()), t,
+		"--context", f.cluster.GetContextPath(), "postgres", "backup", "create", "--dsn", primary.dsn, "--timeout", "5m"), syscall.SIGKILL)
+	require.WaitUntil(t, clustertest.Timeout, "the backup stores a part", func() bool { return len(f.listBackupFiles("*", "*.zst")) > 0 })
+	primary.awaitCondition("NOT EXISTS (SELECT FROM pg_stat_progress_basebackup)")
+	require.NoError(t, receiver.command.Process.Signal(syscall.SIGCONT))
+	creation.awaitExit()
+	listed := f.listBackups().Backups[0]
+	primary.execute("INSERT INTO commits VALUES (2)")
+	receiver.stop(syscall.SIGTERM)
+	primary.stop(syscall.SIGQUIT)
+	f.cluster.MustRun("", "postgres", "fence")
+
+	f.restoreFromArchive(listed.ID, "restored", "--target-lsn", listed.EndLSN).stop(syscall.SIGINT)
+	restored := f.startServer("restored", synchronousSetting, quietSetting).awaitWritable()
+	if receiver, cause := f.offerServer(restored, "--allow-fork"); receiver == nil {
+		t.Fatalf("the log refused the restore: %s", cause)
+	}
+	restored.expectOnlyCommits("1")
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/basebackup"
+	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/lineage"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
@@ -29,6 +30,8 @@ type CreateOptions struct {
 	Progress Progress
 	// OnStage takes the name of each step that has no Progress.
 	OnStage func(string)
+	// OnWarning takes a failure that does not end the backup.
+	OnWarning func(string)
 }
 
 // Create stores a base backup of the server that the log follows, and returns once the log has saved its WAL.
@@ -124,11 +127,22 @@ func (r *Repository) storeParts(ctx context.Context, server *pgserver.Server, b 
 	}
 	stop := context.AfterFunc(parts.ctx, func() { _ = socket.Close() })
 	c := copier{response: response{conn: server.Conn, timeout: options.Timeout}, parts: parts, progress: options.Progress}
+	c.onStart = func() { commitMarker(ctx, server, options.OnWarning) }
 	if err = c.copyBackup(options.IsCheckpointSpread); err != nil {
 		err = cmp.Or(context.Cause(ctx), fmt.Errorf("copy the database from %s: %w", pgserver.FormatHost(server.Host), err))
 	}
 	stop()
 	return parts.finish(err)
+}
+
+// commitMarker puts a commit between a backup's start and its end, with which any recovery of it proves its lineage.
+// The receiver's own marker may follow the end.
+func commitMarker(ctx context.Context, server *pgserver.Server, onWarning func(string)) {
+	host := server.Host
+	host.ExpectedAddress = dsn.GetAddress(server.Conn)
+	if err := lineage.CommitMarker(ctx, host); err != nil {
+		onWarning(fmt.Sprintf("cannot commit an empty transaction, so the log may refuse a restore that replays no commit: %v", err))
+	}
 }
 
 // complete writes the descriptor, if the log has all the WAL that makes the parts consistent.

@@ -157,6 +157,8 @@ type copier struct {
 	parts    *partWriter
 	progress Progress
 	received fileSetDigest
+	// onStart is called after the checkpoint, while the server waits to send the files.
+	onStart func()
 }
 
 // copyBackup runs BASE_BACKUP. The server's manifest only checks the transfer, and is not stored.
@@ -172,8 +174,11 @@ func (c *copier) copyBackup(isCheckpointSpread bool) error {
 		return err
 	}
 	var listed fileSetDigest
-	for !c.isFinished {
+	for isFirst := true; !c.isFinished; isFirst = false {
 		header, err := c.startSection()
+		if isFirst && header != nil {
+			c.onStart()
+		}
 		switch {
 		case err != nil || header == nil:
 		case header[0] == tagManifest:

@@ -58,7 +58,7 @@ func copyResponse(t *testing.T, timeout time.Duration, messages []pgproto3.Backe
 	r := newTestRepository(t)
 	parts, err := r.newPartWriter(t.Context(), r.newBackup(time.Now()), 1)
 	require.NoError(t, err)
-	c := copier{response: response{conn: conn, timeout: timeout}, parts: parts, progress: func(int64, int64) {}}
+	c := copier{response: response{conn: conn, timeout: timeout}, parts: parts, progress: func(int64, int64) {}, onStart: func() {}}
 	return parts.finish(c.copyBackup(false))
 }
 

@@ -79,7 +79,7 @@ func (w *MarkerWriter) Run(ctx context.Context, applicationName string, logger *
 	var lastErr error
 	for wait.Receive(ctx, w.requests) {
 		for wait.Sleep(ctx, markerDelay) == nil && w.isDue.Load() {
-			err := w.writeMarker(ctx)
+			err := CommitMarker(ctx, w.host)
 			if err != nil && lastErr == nil && ctx.Err() == nil {
 				logger.Warn("cannot commit an empty transaction, so a restore or a standby may be refused until the database's next commit", "error", err)
 			}
@@ -96,10 +96,11 @@ func (w *MarkerWriter) Run(ctx context.Context, applicationName string, logger *
 	}
 }
 
-func (w *MarkerWriter) writeMarker(ctx context.Context) error {
+// CommitMarker commits an empty transaction on host.
+func CommitMarker(ctx context.Context, host pgserver.Host) error {
 	ctx, cancel := context.WithTimeout(ctx, pgserver.SettingsTimeout)
 	defer cancel()
-	connected, err := pgserver.ConnectSQL(ctx, w.host)
+	connected, err := pgserver.ConnectSQL(ctx, host)
 	if err != nil {
 		return err
 	}
