@@ -64,6 +64,7 @@ func TestPostgresRecoveryWindowBoundsTheNodesAndTheArchive(t *testing.T) {
 	f.awaitArchived()
 	f.awaitUploaderMetric(`epochlog_log_problems{problem="no_backup",severity="warning"} 0`)
 	f.expectCommandFailure("recovery_window needs this backup", "postgres", "backup", "delete", first, "--yes")
+	f.expectCommandFailure("only the cluster knows", "postgres", "backup", "delete", first, "--yes", "--archive", url)
 	logClient := f.cluster.NewClient()
 	require.WaitUntil(t, clustertest.Timeout, "the nodes release the WAL of both backups", func() bool {
 		bounds, err := logClient.GetBounds(t.Context())

@@ -59,7 +59,7 @@ type Repository struct {
 	HasCluster bool
 	// OpenArchivedWAL, which is set with HasCluster, is OpenWAL without the cluster. Only that reads the WAL before a start-over.
 	OpenArchivedWAL func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error)
-	// RecoveryWindow is the policy's, or 0 if that has none or is unknown.
+	// RecoveryWindow is the policy's, 0 if that has none, or UnknownWindow.
 	RecoveryWindow time.Duration
 }
 

@@ -3,12 +3,16 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/units"
 )
+
+// UnknownWindow stands for the recovery window without a cluster, which alone knows it. It includes every backup.
+const UnknownWindow = time.Duration(math.MaxInt64)
 
 // window is the recovery window at one moment, by two clocks, so that one which is wrong expires nothing.
 type window struct {
@@ -102,6 +106,9 @@ func (r *Repository) checkWindowWithout(ctx context.Context, b *Backup, others [
 		}
 		refusal := fmt.Errorf("%w, since no other restores all of its part of the last %s on timeline %d",
 			ErrNeededByWindow, units.Duration(w.duration), line.GetTimeline())
+		if w.duration == UnknownWindow {
+			refusal = fmt.Errorf("it is the oldest of timeline %d, and only the cluster knows whether %w", line.GetTimeline(), ErrNeededByWindow)
+		}
 		if err := r.checkAnyReplacement(ctx, others, refusal, func(other *Backup) bool {
 			return other.State == StateRestorable && includes(line, other.GetEnd()) && other.Reach.runEnd.Compare(b.Reach.runEnd) >= 0 &&
 				(w.isAfter(other) || !other.FinishedAt.After(b.FinishedAt))

@@ -36,7 +36,9 @@ func OpenBackups(
 ) (*backup.Repository, error) {
 	if logClient == nil {
 		snapshot, err := options.openSnapshot(ctx)
-		return NewArchivedBackups(snapshot, options), err
+		repository := NewArchivedBackups(snapshot, options)
+		repository.RecoveryWindow = backup.UnknownWindow
+		return repository, err
 	}
 	url := configuration.Policy.Archive.URL
 	if url == "" {
