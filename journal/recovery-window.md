@@ -57,6 +57,9 @@ Nobody can verify such a backup, and the archive alone does not restore it. So i
 A recovery that replays no commit cannot prove its lineage, and the receiver's marker can follow the end of a small backup. So the earliest time of a window could be restored, but not attached.
 `create` now commits a marker after the checkpoint, before it reads the first file. The server cannot end the backup until then, since even an empty database exceeds the sockets' buffers. Another tool's backup keeps that flaw.
 
+The marker also fixed a refusal that one test run found. Once the WAL before a backup had expired, `restore` could not find the last commit before its checkpoint, and assumed the end of that second.
+That refused the first fraction of a second of the listed range. For a stored backup it now searches from the backup's end.
+
 ## Tests
 
 On two timelines, an expiry makes 306 requests. Failing each one, once and for good, left the window restorable and the next expiry complete; that took 54 s for each kind. By default the tests crash at each write, which gives the same states,

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
@@ -86,6 +87,8 @@ func TestPostgresRecoveryWindowBoundsTheNodesAndTheArchive(t *testing.T) {
 	f.cluster.Must(f.cluster.Kill("main", "east"))
 	source := []string{"--archive", url, "--log", "orders"}
 	f.restoreFromArchive(second, "by-time", append(source, "--target-time", afterTwo)...).expectOnlyCommits("0,1,2")
+	earliest := f.listBackups("--archive", url).Ranges[0].From.Format(time.RFC3339Nano)
+	f.restoreFromArchive(second, "earliest", append(source, "--target-time", earliest)...).expectOnlyCommits("0,1")
 	f.restoreFromArchive(second, "latest", append(source, "--allow-stale")...).expectOnlyCommits("0,1,2,3,4")
 }
 

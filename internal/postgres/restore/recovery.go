@@ -257,7 +257,11 @@ func (o *RecoveryOptions) checkTarget(ctx context.Context, a *logview.View, b *b
 	} else if o.Target.Time.IsZero() || !mayFollow(start, o.Target.Time) {
 		return nil
 	}
-	committedBy, err := findLastCommitTime(ctx, a, start)
+	searched := *start
+	if o.stored != nil { // The WAL before it may have expired, but it has a commit of its own.
+		searched.Position = b.GetEnd()
+	}
+	committedBy, err := findLastCommitTime(ctx, a, &searched)
 	if err == nil && o.Target.Time.Before(committedBy) {
 		err = fmt.Errorf("--target-time %s is before the backup, which has the transactions up to %s; use an older backup",
 			o.Target.Time.UTC().Format(timestampLayout), committedBy.UTC().Format(timestampLayout))
