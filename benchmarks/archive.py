@@ -84,9 +84,13 @@ class Cluster(CommandRunner):
         (self.directory / "topology.toml").write_text(text)
         self.run("dev up --detach --direct-local --topology topology.toml")
         self.write_settings()
+        if self.arguments.encrypt:
+            self.run(f"policy set archive_key {self.run('archive key create archive.key').strip()} --yes")
 
     def write_settings(self, secret: str = "s") -> None:
         text = f'version = 1\nendpoint = "{self.arguments.endpoint}"\naccess_key_id = "k"\nsecret_access_key = "{secret}"\n'
+        if self.arguments.encrypt:
+            text += f'key_files = ["{self.directory}/archive.key"]\n'
         for directory in [self.directory, *(path.parent for path in self.directory.rglob("main-?/config.toml"))]:
             (directory / "archive.toml").write_text(text)
 
@@ -285,6 +289,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("candidates", nargs="+", metavar="LABEL=BINARY")
     parser.add_argument("--scenarios", default=",".join(SCENARIOS))
+    parser.add_argument("--encrypt", action="store_true", help="set archive_key")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--gigabytes", type=float, default=2, help="the log that is read")
     parser.add_argument("--load", default="--rate 40000 --connections 300", help="flags of `epochlog bench`")

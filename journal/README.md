@@ -18,6 +18,7 @@ has the current figures.
 | [drain](drain.md) | How does a node leave all its roles before a stop, and when does it give up? |
 | [quiescence](quiescence.md) | What does an idle log cost, and how does it stay fresh without messages? |
 | [cold-start](cold-start.md) | Why does a cluster collapse when thousands of logs wake at once? |
+| [archive-encryption](archive-encryption.md) | How is the archive encrypted, so that ranged reads work and a wrong key destroys nothing? |
 | [certificates-in-use](certificates-in-use.md) | How does the cluster know which certificates its clients have, and change its authority or start on empty volumes safely? |
 | [log-quotas](log-quotas.md) | How do `max_write_rate` and `max_bytes` limit one log, and what counts against them? |
 | [many-logs-commands](many-logs-commands.md) | How does a command or an HTTP request reach one log of many, and never the wrong one? |

@@ -22,8 +22,8 @@ import (
 const storeTimeout = 30 * time.Second
 
 func newArchiveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "archive", Short: "Inspect the archive, release its hold, or purge a deleted log"}
-	command.AddCommand(newArchiveListCommand(), newArchiveShowCommand(), newArchiveReleaseCommand(), newArchivePurgeCommand())
+	command := &cobra.Command{Use: "archive", Short: "Inspect the archive, release its hold, purge a deleted log, or create a key"}
+	command.AddCommand(newArchiveListCommand(), newArchiveShowCommand(), newArchiveReleaseCommand(), newArchivePurgeCommand(), newArchiveKeyCommand())
 	return command
 }
 
@@ -41,7 +41,7 @@ func (f *archiveFlags) addTo(flags *pflag.FlagSet) {
 }
 
 func addArchiveSettingsFlag(flags *pflag.FlagSet, path *string) {
-	flags.StringVar(path, "archive-settings", "", "`file` with the S3 endpoint and keys (default: the AWS_ environment variables)")
+	flags.StringVar(path, "archive-settings", "", "`file` with the S3 endpoint and credentials (default: the AWS_ environment variables), and key_files")
 }
 
 func (f *archiveFlags) addLogIDTo(flags *pflag.FlagSet) {

@@ -12,7 +12,7 @@ import (
 func TestEachCommandConcernsALogOrTheCluster(t *testing.T) {
 	clusterCommands := []string{
 		"log", "rebalance", "standby add", "standby remove", "failover pause", "failover resume", "witness", "cert", "access", "context",
-		"authority", "bootstrap", "archive list", "archive purge", "init", "install", "node", "version", "demo", "dev", "faults", "postgres demo",
+		"authority", "bootstrap", "archive list", "archive purge", "archive key", "init", "install", "node", "version", "demo", "dev", "faults", "postgres demo",
 		"drain", "upgrade",
 	}
 	var check func(*cobra.Command)

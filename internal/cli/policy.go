@@ -108,6 +108,7 @@ failure_timeout belongs to the cluster. New logs start with the settings of the 
   archive_interval    longest time for which a record waits to be uploaded
   archive_age         keep archived log for this long, or forever
   archive_on_full     when unarchived log fills a disk: refuse (writes) or gap
+  archive_key         ID of the key that encrypts the archive and the backups, or none
   recovery_window     keep a database restorable to any time in this period, or none; it replaces archive_age`,
 		Example:   "  epochlog policy set history_age 7d",
 		Args:      cobra.ExactArgs(2),

@@ -75,6 +75,7 @@ type policyTable struct {
 	ArchiveInterval  string    `toml:"archive_interval"`
 	ArchiveAge       string    `toml:"archive_age"`
 	ArchiveOnFull    string    `toml:"archive_on_full"`
+	ArchiveKey       string    `toml:"archive_key"`
 	RecoveryWindow   string    `toml:"recovery_window"`
 	AutomaticRelay   bool      `toml:"automatic_relay"`
 }
@@ -124,7 +125,7 @@ func (f *topologyFile) buildTopology() (*Topology, error) {
 	}
 	for key, value := range map[string]string{
 		"archive_url": f.Policy.ArchiveURL, "archive_interval": f.Policy.ArchiveInterval, "archive_age": f.Policy.ArchiveAge, "archive_on_full": f.Policy.ArchiveOnFull,
-		"recovery_window": f.Policy.RecoveryWindow,
+		"archive_key": f.Policy.ArchiveKey, "recovery_window": f.Policy.RecoveryWindow,
 	} {
 		if value == "" {
 			continue

@@ -152,7 +152,7 @@ func (f *fixture) countChanges(kind topology.Kind) (count int) {
 // listSegmentFiles returns the segments of a file:// archive, in order.
 func (f *fixture) listSegmentFiles() (paths []string) {
 	f.Must(filepath.WalkDir(strings.TrimPrefix(f.url, "file://"), func(path string, _ fs.DirEntry, err error) error {
-		if strings.HasSuffix(path, ".log") {
+		if strings.HasSuffix(path, ".log") || strings.HasSuffix(path, ".dare") {
 			paths = append(paths, path)
 		}
 		if errors.Is(err, fs.ErrNotExist) {

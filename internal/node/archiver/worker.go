@@ -336,6 +336,7 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(), NodeTrimOffset: configuration.TrimOffset,
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
+	task.KeyID = configuration.Policy.Archive.KeyID
 	task.ReleaseEpoch, task.Recheck = configuration.Archive.ReleaseEpoch, w.order.Recheck.Get()
 	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.
 		task.MaxAge = configuration.GetArchiveWindow().Age
@@ -399,7 +400,7 @@ func describeFailure(err error) wire.ArchiveFailure {
 	switch {
 	case err == nil:
 		return wire.ArchiveFailure{}
-	case errors.Is(err, archive.ErrWrongStore), errors.Is(err, archive.ErrNoCredentials):
+	case errors.Is(err, archive.ErrWrongStore), errors.Is(err, archive.ErrNoCredentials), errors.Is(err, archive.ErrNoKey):
 		fault = wire.ArchiveNoAccess
 	case errors.Is(err, archive.ErrFull):
 		fault = wire.ArchiveFull

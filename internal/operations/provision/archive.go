@@ -62,6 +62,9 @@ func adaptPolicy(policy *topology.Policy, log ArchivedLog) error {
 	if log.Branch.Kind == topology.LogKindPostgres && policy.Archive.RecoveryWindow == 0 {
 		policy.History = topology.HistoryWindow{UntilTrim: true}
 	}
+	if log.HasSegment() { // A restore must not end the encryption.
+		policy.Archive.KeyID = cmp.Or(policy.Archive.KeyID, log.Last.KeyID)
+	}
 	return policy.Archive.SetValue("archive_url", log.URL)
 }
 

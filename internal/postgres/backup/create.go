@@ -15,6 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 const applicationName = "epochlog backup"
@@ -37,6 +38,9 @@ type CreateOptions struct {
 // Create stores a base backup of the server that the log follows, and returns once the log has saved its WAL.
 // After a failure, it deletes what it has stored.
 func (r *Repository) Create(ctx context.Context, logClient *client.Client, options CreateOptions) (*Backup, error) {
+	if err := archive.CheckKey(r.getStore(), r.KeyID); err != nil {
+		return nil, err
+	}
 	a, err := r.OpenWAL(ctx, nil)
 	if errors.Is(err, logview.ErrEmptyLog) {
 		return nil, fmt.Errorf("%w; run `epochlog postgres attach --wait` first", err)

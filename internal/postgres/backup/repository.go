@@ -18,6 +18,7 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/datadir"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
 )
@@ -42,7 +43,8 @@ const (
 
 var (
 	keyPattern = regexp.MustCompile(
-		`/(\d{8}T\d{6}Z-[A-Z2-7]{6})/(\d{8}\.tar\.zst|backup\.json|damaged|verified|deleting-[A-Z2-7]{6}|pin-[0-9a-f]{16})$`)
+		`/(\d{8}T\d{6}Z-[A-Z2-7]{6})/(\d{8}\.tar\.zst(?:\.[0-9a-f]{16}\.dare)?|` +
+			`backup\.json|damaged|verified|deleting-[A-Z2-7]{6}|pin-[0-9a-f]{16})$`)
 
 	// ErrUnknownBackup reports an ID of which the archive has no object.
 	ErrUnknownBackup = errors.New("the archive has no such backup")
@@ -61,6 +63,8 @@ type Repository struct {
 	OpenArchivedWAL func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error)
 	// RecoveryWindow is the policy's, 0 if that has none, or UnknownWindow.
 	RecoveryWindow time.Duration
+	// KeyID is the policy's, for new backups.
+	KeyID topology.ArchiveKeyID
 }
 
 // Descriptor is the object that completes a backup.
@@ -142,6 +146,7 @@ type Backup struct {
 type listing struct {
 	partCount                      int
 	partBytes                      int64
+	keyID                          topology.ArchiveKeyID
 	hasDescriptor, isMarkedDamaged bool
 	isMarkedForDeletion            bool
 	isCold, isVerified, hasPin     bool
@@ -165,6 +170,7 @@ func (l *listing) add(name string, entry archive.Entry) {
 		l.isMarkedDamaged = true
 	default:
 		l.partCount, l.partBytes = l.partCount+1, l.partBytes+entry.ByteCount
+		_, l.keyID = archive.ParseEncryptedKey(name)
 	}
 	if l.isCold = l.isCold || entry.IsCold; entry.StoredAt.After(l.writtenAt) {
 		l.writtenAt = entry.StoredAt
@@ -175,7 +181,7 @@ func (l *listing) add(name string, entry archive.Entry) {
 func (b *Backup) GetListedBytes() int64 { return b.partBytes }
 
 func (b *Backup) getPartKey(index int) string {
-	return fmt.Sprintf("%s/%08d.tar.zst", b.directory, index)
+	return archive.FormatEncryptedKey(fmt.Sprintf("%s/%08d.tar.zst", b.directory, index), b.keyID)
 }
 
 func (b *Backup) setProblem(state State, format string, arguments ...any) {
@@ -211,7 +217,9 @@ func generateSuffix() string { return rand.Text()[:6] }
 
 func (r *Repository) newBackup(now time.Time) *Backup {
 	id, directories := now.UTC().Format(idLayout)+"-"+generateSuffix(), r.Snapshot.ListBackupDirectories()
-	return &Backup{Descriptor: Descriptor{ID: id, StartedAt: now.UTC()}, directory: directories[len(directories)-1] + "/" + id}
+	b := &Backup{Descriptor: Descriptor{ID: id, StartedAt: now.UTC()}, directory: directories[len(directories)-1] + "/" + id}
+	b.keyID = r.KeyID
+	return b
 }
 
 // listObjects returns the backups with only their listings. It ignores any other key.

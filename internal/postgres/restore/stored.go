@@ -60,7 +60,7 @@ func OpenBackups(
 	archived.LogName, archived.Node, archived.Site = "", "", ""
 	return &backup.Repository{
 		Snapshot: snapshot, OpenWAL: openWAL, HasCluster: true, OpenArchivedWAL: archived.openOffline,
-		RecoveryWindow: configuration.GetRecoveryWindow(),
+		RecoveryWindow: configuration.GetRecoveryWindow(), KeyID: configuration.Policy.Archive.KeyID,
 	}, nil
 }
 

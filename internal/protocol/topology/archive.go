@@ -25,8 +25,21 @@ type ArchivePolicy struct {
 	Age time.Duration `json:"age_ns,omitempty"`
 	// RecoveryWindow, if positive, is how far back a database stays restorable. It replaces Age while the log holds WAL.
 	RecoveryWindow time.Duration `json:"recovery_window_ns,omitempty"`
+	// KeyID, if it is set, names the key that encrypts new segments and backups.
+	KeyID ArchiveKeyID `json:"key_id,omitempty"`
 	// AllowsGap gives the archive's hold up before it fills a disk.
 	AllowsGap bool `json:"allows_gap,omitempty"`
+}
+
+// ArchiveKeyIDDigits is the length of an ArchiveKeyID.
+const ArchiveKeyIDDigits = 16
+
+// ArchiveKeyID is the public name of an encryption key, in lower-case hexadecimal.
+type ArchiveKeyID string
+
+// IsValid is false for an empty ID.
+func (id ArchiveKeyID) IsValid() bool {
+	return len(id) == ArchiveKeyIDDigits && strings.Trim(string(id), "0123456789abcdef") == ""
 }
 
 // ArchiveID is the random content of an archive's identity object.
@@ -135,6 +148,9 @@ func (p ArchivePolicy) validate() error {
 			return err
 		}
 	}
+	if p.KeyID != "" && !p.KeyID.IsValid() {
+		return Refuse("archive_key must have %d hexadecimal digits", ArchiveKeyIDDigits)
+	}
 	if err := checkRange("archive_age", p.Age, 0, 100*365*24*time.Hour); err != nil {
 		return err
 	}
@@ -169,6 +185,12 @@ func (p *ArchivePolicy) SetValue(key, value string) (err error) {
 				return Refuse("expected a positive duration with its unit (35d) or none")
 			}
 		}
+	case "archive_key":
+		if p.KeyID = ArchiveKeyID(value); value == "none" {
+			p.KeyID = ""
+		} else if !p.KeyID.IsValid() {
+			return Refuse("expected none, or the ID of %d digits that `epochlog archive key create` printed, never the key itself", ArchiveKeyIDDigits)
+		}
 	case "archive_on_full":
 		if p.AllowsGap = value == "gap"; !p.AllowsGap && value != "refuse" {
 			return Refuse("expected refuse or gap")
@@ -180,6 +202,7 @@ func (p *ArchivePolicy) SetValue(key, value string) (err error) {
 func (p ArchivePolicy) addValues(values map[string]string) {
 	values["archive_url"], values["archive_age"], values["archive_on_full"] = "none", "forever", "refuse"
 	values["archive_interval"], values["recovery_window"] = units.Duration(p.GetInterval()).String(), "none"
+	values["archive_key"] = cmp.Or(string(p.KeyID), "none")
 	if p.RecoveryWindow > 0 {
 		values["recovery_window"] = units.Duration(p.RecoveryWindow).String()
 	}

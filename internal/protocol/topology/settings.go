@@ -19,7 +19,8 @@ const maxSyncStandbys = 8
 var PolicyKeys = []string{
 	"sync_standbys", "sync_sites", "sync_timeout", failureTimeoutKey, "history_bytes", "history_age",
 	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay",
-	"archive_url", "archive_interval", "archive_age", "archive_on_full", "recovery_window", "automatic_relay", "max_write_rate", "max_bytes",
+	"archive_url", "archive_interval", "archive_age", "archive_on_full", "archive_key", "recovery_window",
+	"automatic_relay", "max_write_rate", "max_bytes",
 }
 
 // Validate checks that every setting is within its range.
@@ -190,7 +191,7 @@ func (p *Policy) setValue(key, value string) (err error) {
 		var isOn bool
 		isOn, err = parseSwitch(value)
 		p.ForbidsAutomaticRelay = !isOn
-	case "archive_url", "archive_interval", "archive_age", "archive_on_full", "recovery_window":
+	case "archive_url", "archive_interval", "archive_age", "archive_on_full", "archive_key", "recovery_window":
 		err = p.Archive.SetValue(key, value)
 	default:
 		return Refuse("unknown key; expected one of %s", strings.Join(PolicyKeys, ", "))

@@ -64,6 +64,9 @@ func (a *Access) RunPass(url string, awaited *atomic.Pointer[Slots], work func()
 // has the one that the store proposes. After that, a store without it is another machine's directory, or an unmounted volume.
 func (a *Access) Open(configuration *topology.Configuration, fingerprint string) (*Archive, error) {
 	store, err := a.OpenStore(configuration.Policy.Archive.URL)
+	if err == nil {
+		err = CheckKey(store, configuration.Policy.Archive.KeyID)
+	}
 	if err != nil {
 		return nil, err
 	}

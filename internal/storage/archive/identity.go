@@ -70,10 +70,8 @@ func Open(ctx context.Context, store Store, cluster ids.ClusterID, log ids.LogID
 // propose returns an archive with the ID of the store's identity, or else of its proposal, which is identity.ID unless it
 // has one. It writes the proposal twice, and so refuses a store that ignores the condition.
 func propose(ctx context.Context, store Store, identity Identity) (*Archive, error) {
-	if directory, isDirectory := store.(interface{ createRoot() error }); isDirectory {
-		if err := directory.createRoot(); err != nil {
-			return nil, err
-		}
+	if err := createRoot(store); err != nil {
+		return nil, err
 	}
 	a := &Archive{Identity: identity, store: store, isOwn: true, isProposed: true}
 	existing, err := Open(ctx, store, identity.Cluster, identity.Log)

@@ -18,6 +18,7 @@ const (
 // StorePool gives all logs of a host one client and one set of Slots for each URL. It is safe for concurrent use.
 type StorePool struct {
 	options StoreOptions
+	keys    *keyring
 
 	mutex    sync.Mutex
 	s3Stores map[string]*s3Store
@@ -38,7 +39,7 @@ func (s *Slots) GetProgress() uint64 { return s.progress.Load() }
 
 // NewStorePool returns a pool whose stores have options.
 func NewStorePool(options StoreOptions) *StorePool {
-	return &StorePool{options: options, s3Stores: map[string]*s3Store{}, slots: map[string]*Slots{}}
+	return &StorePool{options: options, keys: &keyring{settingsPath: options.SettingsPath}, s3Stores: map[string]*s3Store{}, slots: map[string]*Slots{}}
 }
 
 // Open reads the settings each time, and gives new keys to every user of the store. Another endpoint or
@@ -52,14 +53,17 @@ func (p *StorePool) Open(url string) (Store, error) {
 			return nil, err
 		} else if settings.Endpoint == shared.endpoint && settings.Region == shared.region {
 			shared.setCredentials(settings)
-			return shared, nil
+			return encryptingStore{shared, p.keys}, nil
 		}
 	}
-	store, err := OpenStore(url, p.options)
+	store, err := openPlainStore(url, p.options)
+	if err != nil {
+		return nil, err
+	}
 	if opened, isS3 := store.(*s3Store); isS3 {
 		p.s3Stores[url] = opened
 	}
-	return store, err
+	return encryptingStore{store, p.keys}, nil
 }
 
 // GetSlots returns those of the store at url.

@@ -68,7 +68,7 @@ func runProxyChecks(t *testing.T, server *s3test.Server) {
 		f.appendSegments(1, 2, 10)
 		f.appendSegments(1, 40, 300<<10) // It needs a multipart upload.
 		f.upload(first)
-		store.(*s3Store).writerID = "another process"
+		store.(encryptingStore).Store.(*s3Store).writerID = "another process"
 		f.upload(second)
 		require.Equal(t, "DuplicateCount", second.GetExtent().DuplicateCount, 2)
 	})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
 )
 
@@ -48,6 +49,8 @@ type Segment struct {
 	IsOpen bool
 	// CopyNumber is above that of each unreadable object that this one replaces.
 	CopyNumber int
+	// KeyID names the key that encrypts it, if any.
+	KeyID topology.ArchiveKeyID
 	// ReplacedEnd is the end of a shorter and newer object with the same Start, which serves the log before it.
 	ReplacedEnd ids.Point
 	StoredAt    time.Time
@@ -87,18 +90,19 @@ func (s *Segment) formatKey(logDirectory string) string {
 	if s.IsOpen {
 		name += ".open"
 	}
-	return path.Join(path.Dir(formatSegmentPrefix(logDirectory, s.End.Offset)), name+".v1.log")
+	return FormatEncryptedKey(path.Join(path.Dir(formatSegmentPrefix(logDirectory, s.End.Offset)), name+".v1.log"), s.KeyID)
 }
 
 // ParseSegment decodes the key of a segment.
 func ParseSegment(logDirectory string, entry Entry) (Segment, error) {
-	match := segmentNamePattern.FindStringSubmatch(path.Base(entry.Key))
+	plainKey, keyID := ParseEncryptedKey(entry.Key)
+	match := segmentNamePattern.FindStringSubmatch(path.Base(plainKey))
 	if match == nil {
 		return Segment{}, fmt.Errorf("%s is %w", entry.Key, errForeignKey)
 	} else if match[3] != "1" {
 		return Segment{}, fmt.Errorf("%s has segment format version %s, and this build reads version %d", entry.Key, match[3], segmentFormatVersion)
 	}
-	s := Segment{Key: entry.Key, StoredAt: entry.StoredAt, IsCold: entry.IsCold, IsOpen: match[2] != ""}
+	s := Segment{Key: entry.Key, KeyID: keyID, StoredAt: entry.StoredAt, IsCold: entry.IsCold, IsOpen: match[2] != ""}
 	if complement, err := strconv.ParseUint(match[1], 16, 8); err == nil {
 		s.CopyNumber = maxCopyNumber - int(complement)
 	}

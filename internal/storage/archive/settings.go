@@ -13,7 +13,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// Settings say how to reach an S3 server. Nothing has a default host, and
+// Settings say how to reach an S3 server, and where the encryption keys are.
+// Nothing has a default host, and
 // nothing is discovered: no profile, no proxy and no instance metadata.
 type Settings struct {
 	Version int `toml:"version"`
@@ -23,23 +24,36 @@ type Settings struct {
 	AccessKeyID     string `toml:"access_key_id"`
 	SecretAccessKey string `toml:"secret_access_key"`
 	SessionToken    string `toml:"session_token"`
+	// KeyFiles has the paths of the encryption keys, for any kind of store. A relative one starts at the file's directory.
+	KeyFiles []string `toml:"key_files"`
 }
 
-// loadSettings reads the file at path or, without one, the environment.
+// readSettings returns empty ones if there is no file at path.
+func readSettings(path string) (settings Settings, err error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Settings{}, nil
+	} else if err != nil {
+		return Settings{}, err
+	}
+	if err := settings.parse(content); err != nil {
+		return Settings{}, fmt.Errorf("%s is invalid: %w; expected version = %d, the strings endpoint, region, access_key_id, secret_access_key "+
+			"and session_token, and the list key_files", path, err, settingsFormatVersion)
+	}
+	return settings, nil
+}
+
+// loadSettings returns those of S3. They are from the environment if there is no file at path, or it has only key files.
 func loadSettings(path string) (Settings, error) {
-	var settings Settings
-	switch content, err := os.ReadFile(path); {
-	case errors.Is(err, fs.ErrNotExist):
+	settings, err := readSettings(path)
+	if err != nil {
+		return Settings{}, err
+	}
+	hasOnlyKeys := len(settings.KeyFiles) > 0 && settings.Endpoint+settings.Region+settings.AccessKeyID+settings.SecretAccessKey == ""
+	if settings.Version == 0 || hasOnlyKeys {
 		settings = Settings{
 			Endpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), Region: os.Getenv("AWS_REGION"),
 			AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
-		}
-	case err != nil:
-		return Settings{}, err
-	default:
-		if err := settings.parse(content); err != nil {
-			return Settings{}, fmt.Errorf("%s is invalid: %w; expected version = %d, and the strings endpoint, region, access_key_id, secret_access_key and session_token",
-				path, err, settingsFormatVersion)
 		}
 	}
 	if settings.Endpoint == "" || settings.AccessKeyID == "" || settings.SecretAccessKey == "" {

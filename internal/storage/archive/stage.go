@@ -70,7 +70,7 @@ func (u *Uploader) Stage(ctx context.Context, a *Archive, source Source, task *T
 		if err != nil {
 			return nil
 		}
-		pending, err := u.sendSegment(ctx, l, source, segment)
+		pending, err := u.sendSegment(ctx, l, source, segment, task.KeyID)
 		if err == nil && pending.upload.Flush() != nil {
 			pending.upload.Abort()
 			return nil

@@ -92,8 +92,8 @@ type Entry struct {
 
 // StoreOptions configures OpenStore.
 type StoreOptions struct {
-	// SettingsPath names a file with the Settings of an s3:// URL. If it is empty or
-	// does not exist, they come from the environment.
+	// SettingsPath names a file with the Settings. If it is empty, does not exist or
+	// has only key files, those of an s3:// URL come from the environment.
 	SettingsPath string
 	// Timeout, if positive, bounds the time for which a Read or List waits for the next byte.
 	Timeout time.Duration
@@ -104,6 +104,14 @@ type StoreOptions struct {
 
 // OpenStore returns the store at an archive URL. It contacts nothing.
 func OpenStore(location string, options StoreOptions) (Store, error) {
+	store, err := openPlainStore(location, options)
+	if err != nil {
+		return nil, err
+	}
+	return encryptingStore{store, &keyring{settingsPath: options.SettingsPath}}, nil
+}
+
+func openPlainStore(location string, options StoreOptions) (Store, error) {
 	if err := topology.ValidateArchiveURL(location); err != nil {
 		return nil, err
 	}
@@ -122,6 +130,14 @@ func OpenStore(location string, options StoreOptions) (Store, error) {
 		return timeoutStore{store, options.Timeout}, nil
 	}
 	return store, nil
+}
+
+// createRoot does nothing unless store is a directory.
+func createRoot(store Store) error {
+	if directory, isDirectory := store.(interface{ createRoot() error }); isDirectory {
+		return directory.createRoot()
+	}
+	return nil
 }
 
 func createObject(ctx context.Context, store Store, key string, content []byte) error {

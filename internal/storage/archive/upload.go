@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 const (
@@ -96,7 +98,7 @@ func (u *Uploader) uploadSegments(ctx context.Context, l *Log, source Source, ta
 		if err != nil {
 			return nil, err
 		}
-		return u.sendSegment(ctx, l, u.staging.newTimedSource(source, task), segment)
+		return u.sendSegment(ctx, l, u.staging.newTimedSource(source, task), segment, task.KeyID)
 	}
 	u.staging.abortSegments(listed.GetEnd().Position) // Another node has stored them, or they were given up.
 	for _, bounds := range u.listUploads(source, task) {
@@ -211,7 +213,8 @@ type pendingSegment struct {
 	upload Upload
 }
 
-func (u *Uploader) sendSegment(ctx context.Context, l *Log, source Source, segment *Segment) (*pendingSegment, error) {
+func (u *Uploader) sendSegment(ctx context.Context, l *Log, source Source, segment *Segment, keyID topology.ArchiveKeyID) (*pendingSegment, error) {
+	segment.KeyID = keyID
 	segment.Key = segment.formatKey(l.getDirectory())
 	upload := l.archive.store.Create(ctx, segment.Key)
 	previous, err := (&segmentIndex{Segment: *segment}).copyBatches(source, stoppableWriter{upload, u})
@@ -323,7 +326,7 @@ func (u *Uploader) copyInherited(ctx context.Context, l *Log, _ Source, task *Ta
 		u.blocked = u.blocked.Union(lacking[:1]) // The next audit finds what has changed.
 	}
 	for _, original := range originals {
-		if err := u.copySegment(ctx, l, &original); isUnreadable(err) {
+		if err := u.copySegment(ctx, l, &original, task.KeyID); isUnreadable(err) {
 			u.blocked = u.blocked.Union(ids.RangeSet{original.GetServedRange()})
 			_ = l.handleReadFailure(ctx, &original, err) // The next audit checks the suspect.
 		} else if err != nil {
@@ -333,8 +336,10 @@ func (u *Uploader) copyInherited(ctx context.Context, l *Log, _ Source, task *Ta
 	return nil
 }
 
-func (u *Uploader) copySegment(ctx context.Context, l *Log, original *Segment) error {
+// copySegment never decrypts an object for good: without keyID, the copy has the original's key.
+func (u *Uploader) copySegment(ctx context.Context, l *Log, original *Segment, keyID topology.ArchiveKeyID) error {
 	x := &segmentIndex{Segment: *original}
+	x.KeyID = cmp.Or(keyID, original.KeyID)
 	x.ReplacedEnd = ids.Point{} // CopyNumber stays, since it ranks the copy against longer objects with the same start.
 	x.Key = x.formatKey(l.getDirectory())
 	upload := l.archive.store.Create(ctx, x.Key)

@@ -35,6 +35,8 @@ type Task struct {
 	// Description is that of the log's record at Epoch. That of ids.DefaultLog is not stored.
 	Description Description
 	Epoch       ids.Epoch
+	// KeyID, if it is set, encrypts the new segments.
+	KeyID topology.ArchiveKeyID
 	// Saved is the end of the local log that is saved, and so is on Branch.
 	Saved ids.Position
 	// Absent is saved log that no holder can supply, so the log before it is as complete as it gets.
