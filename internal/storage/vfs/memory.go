@@ -179,6 +179,9 @@ func (m *Memory) MkdirAll(path string) error {
 	})
 }
 
+// MakeDirectory implements FS.
+func (m *Memory) MakeDirectory(path string) error { return m.MkdirAll(path) }
+
 // List implements FS.
 func (m *Memory) List(directory string) (names []string, err error) {
 	directory = filepath.Clean(directory)

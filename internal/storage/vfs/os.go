@@ -92,6 +92,8 @@ func (o osFS) MkdirAll(path string) error {
 	return o.SyncDirectory(parent)
 }
 
+func (osFS) MakeDirectory(path string) error { return os.Mkdir(path, directoryPermissions) }
+
 func (osFS) List(directory string) ([]string, error) {
 	file, err := openFile(directory, os.O_RDONLY)
 	if err != nil {

@@ -57,6 +57,8 @@ type FS interface {
 	Remove(path string) error
 	// MkdirAll creates a directory and its missing parents, durably.
 	MkdirAll(path string) error
+	// MakeDirectory creates a directory in an existing one. It is durable after SyncDirectory of that parent.
+	MakeDirectory(path string) error
 	// List returns the sorted names in a directory.
 	List(directory string) ([]string, error)
 	SyncDirectory(directory string) error

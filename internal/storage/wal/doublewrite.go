@@ -109,7 +109,7 @@ type doublewrite struct {
 // recoverDoublewrite makes the stored patch pending if its segment differs from it, or ends before it.
 func (l *Log) recoverDoublewrite() (err error) {
 	l.doublewrite.path = filepath.Join(l.directory, doublewriteName)
-	if err := l.syncRecoveredFile(l.doublewrite.path); err != nil {
+	if err := l.syncAndDropCache(l.doublewrite.path); err != nil {
 		return err
 	}
 	stored, mark, invalidBytes, err := readPatch(l.fs, l.directory)

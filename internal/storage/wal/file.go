@@ -40,14 +40,6 @@ func (s *settings) syncAndDropCache(path string) error {
 	return errors.Join(file.Sync(), file.DropCache(), file.Close())
 }
 
-// syncRecoveredFile is syncAndDropCache, unless this opening has created and synced the log's files.
-func (l *Log) syncRecoveredFile(path string) error {
-	if l.isNew {
-		return nil
-	}
-	return l.syncAndDropCache(path)
-}
-
 // readSegment fills destination from a position of a segment.
 func (l *Log) readSegment(source segment, destination []byte, position ids.Position) error {
 	return l.readFileRange(source, destination, source.getFileOffset(position))

@@ -83,6 +83,9 @@ func (s *Store) OpenLogs(logIDs []ids.LogID) (logs []*Log, logErrors []error) {
 	if s.lock != nil {
 		storeError = s.raiseFormatVersion()
 	}
+	if storeError == nil {
+		storeError = s.makeLogDirectories(logIDs)
+	}
 	s.RunForEach(len(logIDs), func(index int) {
 		id, err := logIDs[index], storeError
 		if l := s.logsByID[id]; l != nil {
@@ -106,6 +109,16 @@ func (s *Store) OpenLogs(logIDs []ids.LogID) (logs []*Log, logErrors []error) {
 	return logs, logErrors
 }
 
+// makeLogDirectories shares one sync among the directories. It leaves any that it cannot make to openLog, which has an error for each log.
+func (s *Store) makeLogDirectories(logIDs []ids.LogID) error {
+	for _, id := range logIDs {
+		if s.logsByID[id] == nil {
+			_ = s.fs.MakeDirectory(s.getLogDirectory(id))
+		}
+	}
+	return s.fs.SyncDirectory(s.directory)
+}
+
 // openLog changes nothing in the store, so several calls may run at once.
 func (s *Store) openLog(id ids.LogID) (*Log, error) {
 	if err := s.finishDeletion(id); err != nil {
@@ -117,7 +130,7 @@ func (s *Store) openLog(id ids.LogID) (*Log, error) {
 		return nil, err
 	}
 	if l.isNew {
-		if err := l.createFiles(); err != nil {
+		if err := l.createManifest(); err != nil {
 			return nil, err
 		}
 	}
@@ -149,14 +162,9 @@ func (l *Log) recoverSuspended() error {
 	return nil
 }
 
-// createFiles makes both names durable with one sync of the directory.
-func (l *Log) createFiles() error {
+func (l *Log) createManifest() error {
 	s := l.store
 	if err := l.fs.MkdirAll(l.directory); err != nil {
-		return err
-	}
-	allocate := func(file vfs.File) error { return writeZeros(file, 0, l.getMinDoublewriteBytes()) }
-	if err := updateFile(l.fs, filepath.Join(l.directory, doublewriteName), allocate); err != nil {
 		return err
 	}
 	first := manifest{fence: journalFence{generation: max(s.findLastGeneration(l.id), s.getDeletedGeneration())}}
@@ -310,10 +318,8 @@ func (s *Store) removeLeftovers() {
 		}
 		directory := s.getLogDirectory(id)
 		err := s.finishDeletion(id)
-		for _, name := range []string{manifestName + ".tmp", doublewriteName} {
-			if err == nil {
-				err = ignoreError(s.fs.Remove(filepath.Join(directory, name)), fs.ErrNotExist)
-			}
+		if err == nil {
+			err = ignoreError(s.fs.Remove(filepath.Join(directory, manifestName+".tmp")), fs.ErrNotExist)
 		}
 		if err == nil {
 			err = ignoreError(ignoreError(s.fs.Remove(directory), fs.ErrNotExist), syscall.ENOTEMPTY)

@@ -160,8 +160,10 @@ func isManifestLost(err error) bool {
 // one the log is still valid, but damage in its last segment looks like a torn tail.
 func (l *Log) recoverManifest() error {
 	path := filepath.Join(l.directory, manifestName)
-	if err := l.syncRecoveredFile(path); err != nil {
-		return err
+	if !l.isNew {
+		if err := l.syncAndDropCache(path); err != nil {
+			return err
+		}
 	}
 	stored, data, err := readManifest(l.fs, l.directory)
 	if err != nil && !isManifestLost(err) {

@@ -54,7 +54,9 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.keepTornTails(&journaled); err != nil {
 		return err
 	}
-	err = l.prepareDoublewrite()
+	if l.id == ids.DefaultLog || len(l.pending.data) > 0 { // Most other logs stay idle, and the ballast has space for their truncations.
+		err = l.prepareDoublewrite()
+	}
 	if err == nil && l.writer != nil {
 		err = l.eraseStale(l.writer)
 	}
