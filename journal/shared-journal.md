@@ -33,6 +33,51 @@ Recovery must then name the files around a gap, so an entry also has the segment
 
 An async standby's store yields to commits. It stops yielding when the ring needs its pages, or it would fill the ring and delay those commits.
 
+## Short segments
+
+One step of maintenance deleted 2 MiB of a log, so a log at 45 MB/s needed 22 steps a second, each of which visits every log. And the 16 spares went to whichever logs came first.
+Among many logs, one that fills a short segment within 2 s now recycles every released file. The manifests of one step are stored concurrently.
+Equal shares of the cache left the busiest log 190 KiB, less than its standbys lag, so half of the cache is now divided by rate. Neither change was timed by itself.
+
+## Gains
+
+All on an idle guest with 32 vCPUs and one disk, whose journal write took about 0.3 ms in other runs. One run each, unless several are given.
+
+`BenchmarkManyActiveLogs` is one node's store: 500 logs, 50,000 appends of 1 KiB a second, Zipf 1.2. Both rows have shared pages, so the difference is that of the lazy stores and the marks in the journal.
+
+| For each append | Syncs | Calls | Bytes written | CPU, µs |
+|---|---|---|---|---|
+| A store every 200 ms, the manifest every second | 0.084 | 1.03 | 2,743 | 14.3 |
+| Lazy stores | 0.027 | 0.75 | 2,288 | 6.1 |
+
+Of the remaining syncs, 0.020 are the journal's. Most remaining calls are the check, one for each log in each write, that its segment still exists.
+
+The estate with 3,000 logs, 1,200 of them active at 20 MB/s. The second row also has the shared writes to peers, and `sync_sites = 2` with five replicas instead of six, so it is not this change alone.
+
+| | Saved, MB/s | Busy logs, p50 and p99 in ms | Quiet logs | Writes to the device | Syncs, of one node's CPU time |
+|---|---|---|---|---|---|
+| `37a5ca43` | 16.0 | 3,041; 12,452 | 1,233; 3,408 | 644,000 | 25% |
+| After | 20.4 | 24; 311 | 22; 265 | 244,000 | 1% |
+
+**200 MB/s is not shown.** At 100 MB/s the load generator's read-back fell out of a window of 32 MiB, and with 2 MiB it did so at 20 MB/s. Storage is now 11% of a node's CPU time, and the committer's other work most of the rest.
+The ring grew during these runs, which wrote 2.7 GB of zeros.
+
+One log is as fast as before. In three alternating runs, `separate-single` had a p50 of 0.47, 0.45 and 0.45 ms before, and 0.45, 0.43 and 0.47 after; `polled-three` had 0.75, 0.87 and 0.86 against 0.87, 0.80 and 0.86.
+
+## Creation and opening
+
+`BenchmarkManyIdleLogs` has 1,250 logs. A creation includes the first segment and two updates of the manifest.
+
+| Syncs of each log | Creation | Opening |
+|---|---|---|
+| Before | 12, and 2 for the scrub's state | 7, and 2 for the scrub's state |
+| No sync of what was just synced; the scrub stores only a change | 9 | 6 |
+| One sync for all directories; no doublewrite file until a flush needs it | 8, and none in `MkdirAll` | 5 |
+
+With the second row, one store took 1.3 to 2.1 s to create them, and 0.3 s to open them. Twelve nodes on one disk took 12 s to create 3,000 logs, and 5 s until they listened, so **both targets are missed there**.
+The third row was not timed on them. Their limit is probably the device's count of operations: ext4 without a journal writes the inode and the directory at each sync of a new file.
+Two ways remain. `syncfs` would merge those writes, at the cost above. One fence for the whole store would save two writes at each opening, but a log that fails to open must keep its pages.
+
 ## Tests
 
 `shared_test.go` and the crash script "shared pages" cover a torn or lost shared page, marks without log, gaps among several segments, a deleted or failed log's entries, a full volume and the growth of the ring.
