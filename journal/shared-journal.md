@@ -70,9 +70,9 @@ One log is as fast as before. In three alternating runs, `separate-single` had a
 
 | Syncs of each log | Creation | Opening |
 |---|---|---|
-| Before | 12, and 2 for the scrub's state | 7, and 2 for the scrub's state |
-| No sync of what was just synced; the scrub stores only a change | 9 | 6 |
-| One sync for all directories; no doublewrite file until a flush needs it | 8, and none in `MkdirAll` | 5 |
+| Before | 13, and 2 for the scrub's state | 7, and 2 for the scrub's state |
+| No sync of what was just synced; the scrub stores only a change | 10 | 6 |
+| One sync for all directories; no doublewrite file until a flush needs it | 8 | 5 |
 
 With the second row, one store took 1.3 to 2.1 s to create them, and 0.3 s to open them. Twelve nodes on one disk took 12 s to create 3,000 logs, and 5 s until they listened, so **both targets are missed there**.
 The third row was not timed on them. Their limit is probably the device's count of operations: ext4 without a journal writes the inode and the directory at each sync of a new file.

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"errors"
 	"math"
 	"slices"
 
@@ -54,13 +53,7 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.keepTornTails(&journaled); err != nil {
 		return err
 	}
-	if l.id == ids.DefaultLog || len(l.pending.data) > 0 { // Most other logs stay idle, and the ballast has space for their truncations.
-		err = l.prepareDoublewrite()
-	}
-	if err == nil && l.writer != nil {
-		err = l.eraseStale(l.writer)
-	}
-	if err != nil && (l.manifest.isTruncating || !errors.Is(err, ErrNoSpace)) {
+	if err := l.repairTail(); err != nil {
 		return err
 	}
 	if err := l.finishTruncation(); err != nil {
@@ -84,6 +77,20 @@ func (l *Log) recoverLog() (err error) {
 		return err
 	}
 	return l.finishRecovery(&journaled)
+}
+
+// repairTail applies the pending patch and erases stale batches. It leaves that to the next flush if it needs space.
+func (l *Log) repairTail() (err error) {
+	if l.id == ids.DefaultLog || len(l.pending.data) > 0 { // Most other logs stay idle, and the ballast has space for their truncations.
+		err = l.prepareDoublewrite()
+	}
+	if err == nil && l.writer != nil {
+		err = l.eraseStale(l.writer)
+	}
+	if l.manifest.isTruncating {
+		return err
+	}
+	return ignoreError(err, ErrNoSpace)
 }
 
 // finishRecovery moves what the journal has to the log's own files, and then voids its pages.
