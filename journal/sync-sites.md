@@ -66,6 +66,7 @@ The figure is the longest wait of any log.
 | Cut off | 2,202 ms | 341 ms |
 | Cut off, with the site on a core of its own, twice | 2,209 and 2,135 ms | 164 and 137 ms |
 
+`benchmarks/estate.py --logs 30 --rate 300` gave 729 ms for a killed site and 2,326 ms for a frozen one, and 154 and 117 ms for their returns.
 With 60 logs those cores were saturated: a write waited up to 321 ms with no fault, 2,944 ms after a freeze and 735 ms during a return.
 
 On `birchmoor`, whose nearest site is 10 ms away, p99 went from 8.4 to 17.0 ms, and from 7.5 to 17.9 ms. A third pair, while the host was overloaded, had 127 and 273 ms.

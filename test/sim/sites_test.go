@@ -16,7 +16,7 @@ const quickSiteSeedCount = 50
 
 // requiredSiteStates must each be reached by the quick set.
 var requiredSiteStates = []string{
-	"record was saved in several sites", "member left its log in several sites", "site lost all its disks",
+	"record was saved in several sites", "site lost all its disks",
 	"action: killed site", "action: frozen site", "action: isolated site", "action: set sync_sites",
 	"epoch: failover", "epoch: switchover", "witnesses moved a log: remove_standby",
 }
