@@ -40,6 +40,9 @@ func (s *Storage) LoadLogs(boot ids.BootID) ([]StoredLog, error) {
 	for index := range openings {
 		logs[index] = openings[index].StoredLog
 	}
+	if cluster := logs[0].Identity.ClusterRecord; cluster != nil {
+		s.Store.GetMetadata().SetClusterVersion(cluster.GetActiveVersion())
+	}
 	var err error
 	logs[0].pastRemovals, err = loadPastRemovals(s.Store.GetMetadata())
 	return logs, cmp.Or(logs[0].Err, err)
