@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
@@ -42,7 +41,10 @@ func TestFullDiskIsBlamedOnTheLargestLog(t *testing.T) {
 		}
 		return nil
 	})
-	// A smaller volume keeps the free space negative, whatever the node frees of its spares.
+	small.MustRun("record\n", "append")
+	cluster.Must(findRefusal(small))
+
+	// Another program takes the rest. The free space stays negative, whatever the node frees of its spares.
 	cluster.Must(cluster.SetLimits(devcluster.Limits{DiskCapacityBytes: cluster.MeasureDisk("main-1") - 2<<20}, "main-1"))
 
 	for log, expected := range map[*clustertest.Cluster]string{large: "epochlog trim --log large", small: "epochlog log list"} {
@@ -52,7 +54,6 @@ func TestFullDiskIsBlamedOnTheLargestLog(t *testing.T) {
 		advice := fmt.Sprint(status.Reason, log.MustRun("", "status"))
 		require.Equal(t, "whether this suggests a change of the small log: "+advice, strings.Contains(advice, "--log small"), false)
 	}
-	knownbug.ExpectFailure(t, "A log that fills a disk stops the other logs on it", "another log", findRefusal(small))
 
 	cluster.DeleteLogs("large")
 	small.MustRun("record\n", "append")

@@ -25,6 +25,7 @@ type Log interface {
 	ListUnstoredReleases() ids.RangeSet
 	ListIntactRanges(limit ids.Position) []ids.Range
 	Release(before ids.Position)
+	SetHeldBytes(heldBytes int64)
 }
 
 // Replica is the node at one moment.
@@ -106,6 +107,7 @@ func (k *Keeper) ReleaseLog(r *Replica) {
 	if k.windowFirst = start.Offset; k.limits.Epoch == r.getEpoch() { // A newer epoch may have a further claim.
 		k.log.Release(min(keepFrom, r.Saved.Position, start.Position))
 	}
+	k.log.SetHeldBytes(measureDistance(k.log.GetState().First.Position, min(start.Position, k.log.FindSegmentStart(start.Position).Position)))
 }
 
 // FindWindowStart returns where the node's windows start, by its own measure or by the

@@ -67,6 +67,8 @@ func (l *fakeLog) ListIntactRanges(limit ids.Position) []ids.Range {
 	return makeRanges(l.first, l.FindSegmentStart(limit).Offset).Subtract(l.damaged)
 }
 
+func (*fakeLog) SetHeldBytes(int64) {}
+
 func (l *fakeLog) Release(before ids.Position) { l.first = l.FindSegmentStart(before).Offset }
 
 // newReplica is n1 of three in epoch 5, with a window of 300 records that ends at offset 1050.

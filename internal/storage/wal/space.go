@@ -26,6 +26,7 @@ type space struct {
 	maxAppendedBytes int64
 	// hasLargerLog is true if another log of the store had more bytes at the last refresh.
 	hasLargerLog bool
+	share        spaceShare
 	// isWriteRefused is set from a flush that got ErrNoSpace until one succeeds. A quota or
 	// a lack of inodes does not show in the volume's free bytes.
 	isWriteRefused bool
@@ -61,8 +62,8 @@ func (l *Log) recordWrite(byteCount int64) {
 }
 
 // GetFreeBytes estimates, without I/O, how many more bytes can be appended
-// before the volume is down to its reserve. Spares and released files count as
-// free. Writes should be refused unless the result is positive.
+// before the volume is down to its reserve, or the log has used its spaceShare. Spares and
+// released files count as free. Writes should be refused unless the result is positive.
 func (l *Log) GetFreeBytes() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -70,6 +71,11 @@ func (l *Log) GetFreeBytes() int64 {
 }
 
 func (l *Log) getFreeBytesLocked() int64 {
+	return l.space.share.limitFreeBytes(int64(l.state.End.Position-l.state.First.Position), l.getUnsharedFreeBytesLocked())
+}
+
+// getUnsharedFreeBytesLocked is what the log could append if it left no space to the others.
+func (l *Log) getUnsharedFreeBytesLocked() int64 {
 	freeBytes := l.space.maxAppendedBytes - l.store.appendedBytes.Load()
 	if l.space.isWriteRefused {
 		return min(0, freeBytes)
@@ -77,8 +83,12 @@ func (l *Log) getFreeBytesLocked() int64 {
 	return freeBytes
 }
 
-// HasLargerLog reports whether another log takes more of the volume, so that it is the one to shorten.
-func (l *Log) HasLargerLog() bool { return l.getSpace().hasLargerLog }
+// HasLargerLog reports whether the volume is full for all logs, and another takes more of it, so that it is the one to shorten.
+func (l *Log) HasLargerLog() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.space.hasLargerLog && l.getUnsharedFreeBytesLocked() <= 0
+}
 
 func (l *Log) getSpace() space {
 	l.mutex.Lock()
@@ -107,10 +117,13 @@ func (s *Store) refreshSpace(logs []*Log) error {
 		headroomBytes[index] = max(0, headroom) // No other log can use it.
 		volumeFreeBytes, reclaimableBytes = volumeFreeBytes+min(0, headroom), reclaimableBytes+reclaimable
 	}
+	freeBytes := volumeFreeBytes + reclaimableBytes - s.reserveBytes
+	marginBytes := getMarginBytes(freeBytes, sizes)
 	for index, l := range logs {
 		l.mutex.Lock()
+		l.space.share.refresh(int64(sizes[index]), freeBytes+headroomBytes[index], marginBytes)
 		l.space.volumeFreeBytes, l.space.hasLargerLog = volumeFreeBytes, sizes[index] < maxSize
-		l.space.maxAppendedBytes = appendedBytes + volumeFreeBytes + headroomBytes[index] + reclaimableBytes - s.reserveBytes
+		l.space.maxAppendedBytes = appendedBytes + freeBytes + headroomBytes[index]
 		l.mutex.Unlock()
 	}
 	return nil
