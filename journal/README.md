@@ -21,6 +21,7 @@ has the current figures.
 | [archive-encryption](archive-encryption.md) | How is the archive encrypted, so that ranged reads work and a wrong key destroys nothing? |
 | [certificates-in-use](certificates-in-use.md) | How does the cluster know which certificates its clients have, and change its authority or start on empty volumes safely? |
 | [log-quotas](log-quotas.md) | How do `max_write_rate` and `max_bytes` limit one log, and what counts against them? |
+| [overload](overload.md) | How is overload bounded in time, and who is refused? |
 | [disk-shares](disk-shares.md) | Which log stops, and which hold is dropped, when a disk that several logs share fills? |
 | [many-logs-commands](many-logs-commands.md) | How does a command or an HTTP request reach one log of many, and never the wrong one? |
 | [sync-sites](sync-sites.md) | How does a log survive the loss of a site, and why did writes take twice the timeout to resume? |

@@ -1,5 +1,7 @@
 # Limits for one log: `max_write_rate` and `max_bytes`
 
+The queue in order of arrival has been replaced by the fair one of [overload](overload.md).
+
 ## Problem
 
 Logs share their nodes. Nothing kept one team's writer from taking all the disk bandwidth, or a log that nobody trims from filling the disks of all the others.

@@ -119,6 +119,9 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	if status.Writable {
 		writes = fmt.Sprintf("accepted by %s, at %s", status.Primary, admin.FormatRate(*status.WriteBytesPerSecond))
 	}
+	if status.Writable && status.IsOverloaded() {
+		writes += "; OVERLOADED"
+	}
 	saved := fmt.Sprintf("unknown, at least %d", status.MinSavedOffset)
 	if status.SavedOffset != nil {
 		saved = fmt.Sprint(*status.SavedOffset)

@@ -83,6 +83,12 @@ func (b *budget) take(byteCount int64) bool {
 	}
 }
 
+// overdraw takes byteCount even if it does not fit. It is for a caller that bounds its own use and cannot wait.
+func (b *budget) overdraw(byteCount int64) {
+	b.usedBytes.Add(byteCount)
+	b.countClassBytes(byteCount, 1)
+}
+
 // enqueue calls done once, maybe before it returns. done must not block or use the budget.
 func (b *budget) enqueue(byteCount int64, done func(isGranted bool)) {
 	b.mutex.Lock()

@@ -40,7 +40,7 @@ func TestAppendsThatWaitForMaxWriteRateLeaveTheBudgetToOtherLogs(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the log uses less of the budget than its queue has", func() bool {
 		done := make(chan struct{})
 		replica.post(func(time.Time) {
-			isQueueUncharged = replica.core.GetThrottledBytes() > n.unsaved.usedBytes.Load()
+			isQueueUncharged = replica.core.GetQueuedBytes() > n.unsaved.usedBytes.Load()
 			close(done)
 		})
 		<-done
@@ -57,4 +57,15 @@ func TestAppendsThatWaitForMaxWriteRateLeaveTheBudgetToOtherLogs(t *testing.T) {
 	}
 	require.Equal(t, "stored appends", int(must(replica.GetBounds(t.Context()))(t).SavedOffset)-1, savedCount)
 	require.WaitUntil(t, testTimeout, "the whole budget is free", func() bool { return n.unsaved.usedBytes.Load() == 0 })
+}
+
+// A refusal would end the stream of the receiver in the node's process.
+func TestAttachedReceiverIsNotRefusedWhileOthersFillTheBudget(t *testing.T) {
+	n := startNode(t)
+	defer n.occupyBudget()()
+	results := make(chan wire.Code, 1)
+	message := wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset}
+	done := func(result *wire.AppendResult) { results <- result.Code }
+	require.NoError(t, n.GetDefaultReplica().StartWALAppend(message, [][]byte{makeRecord(64 << 10)}, done))
+	require.Equal(t, "whether it was refused for overload", <-results == wire.CodeOverloaded, false)
 }

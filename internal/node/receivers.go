@@ -235,13 +235,11 @@ func (r *Replica) StartWALAppend(message wire.Append, records [][]byte, done fun
 		done(result)
 		h.metrics.observeAppend(result.Code, payloadBytes, time.Since(startedAt))
 	}))
-	if refusal == nil && !h.unsaved.take(getAppendCost(payloadBytes)) {
-		refusal = h.newOverloadError()
-	}
 	if refusal != nil {
 		buffers.Put(body)
 		return refusal
 	}
+	h.unsaved.overdraw(getAppendCost(payloadBytes)) // A refusal would end its stream, because other logs are busy.
 	request.LogKind, request.HasFlowControl = topology.LogKindPostgres, true
 	h.postEvents(event{target: r, request: request, body: body})
 	return nil

@@ -34,6 +34,8 @@ type disk struct {
 	syncFactor       int
 	extraSyncLatency time.Duration
 	hungUntil        time.Duration
+	// writeQueue limits the bytes of flushes and of the journal.
+	writeQueue egressQueue
 	// truncationCrashIndex is the call at which the last truncation crashed, or 0 if it completed.
 	truncationCrashIndex int
 	// isInspected exempts the simulator's own calls from faults.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -23,6 +24,8 @@ type flusher struct {
 	isRecordingSaved bool
 	// requestDelays holds, by kind, how much later a scenario lets a request reach the disk.
 	requestDelays map[replication.DiskRequestKind]time.Duration
+	// queuedEnd is the end of the log that has entered disk.writeQueue.
+	queuedEnd ids.Position
 	// isMaintenanceSuspended lets a scenario end the maintenance of the log for the rest of the process.
 	isMaintenanceSuspended bool
 
@@ -49,7 +52,7 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 	switch request.Kind {
 	case replication.DiskFlush, replication.DiskStore:
 		n.flush, n.isInsideFlush = request, true
-		n.scheduleSoon(func() { n.awaitRequest(request, n.continueFlush) })
+		n.scheduleSoon(func() { n.awaitRequest(request, n.startFlush) })
 	case replication.DiskArchive:
 		n.startArchiveRequest(request, n.getEpoch())
 	default:
@@ -81,6 +84,7 @@ func (n *nodeShell) queueJournalWrite(request *replication.DiskRequest) {
 	if n.sim.count("log was journaled"); n.isInsideFlush {
 		n.sim.count("log was journaled during a flush")
 	}
+	n.queueWrite()
 	n.journalRequests = append(n.journalRequests, journalRequest{request, n})
 }
 
@@ -99,7 +103,7 @@ func (p *hostShell) startJournalWrite() {
 	p.scheduleSoon(func() {
 		first.source.awaitRequest(first.DiskRequest, func() {
 			_, err := write.File.WriteAt(write.Data, write.Offset)
-			p.schedule(p.drawSyncDuration(), func() {
+			p.schedule(p.drawWriteDuration(), func() {
 				p.awaitDisk(func() {
 					if err == nil {
 						err = write.File.Sync()
@@ -125,6 +129,19 @@ func (p *hostShell) finishJournalWrite(err error) {
 func (p *hostShell) drawSyncDuration() time.Duration {
 	duration := p.host.streams.disk.drawDuration(p.sim.syncLatency/2, 2*p.sim.syncLatency)
 	return p.host.disk.extraSyncLatency + time.Duration(p.host.disk.syncFactor)*duration
+}
+
+// drawWriteDuration is for a sync of log, which also waits for the disk's bandwidth.
+func (p *hostShell) drawWriteDuration() time.Duration {
+	return p.drawSyncDuration() + max(0, p.host.disk.writeQueue.emptyAt-p.sim.now)
+}
+
+// queueWrite charges the disk's bandwidth with the log that is about to be written. Each byte counts once.
+func (n *nodeShell) queueWrite() {
+	state := n.log.GetState()
+	start := max(min(n.queuedEnd, state.End.Position), state.Durable.Position)
+	n.queuedEnd = state.End.Position
+	n.host.disk.writeQueue.enqueue(n.sim.now, int(n.queuedEnd-start))
 }
 
 // awaitRequest is awaitDisk for the start of request.
@@ -183,9 +200,14 @@ func (p *hostShell) runWithCrashes(state string, run func()) {
 	}
 }
 
+func (n *nodeShell) startFlush() {
+	n.queueWrite()
+	n.continueFlush()
+}
+
 func (n *nodeShell) continueFlush() {
 	if n.advanceFlush(); n.isInsideFlush {
-		n.schedule(n.drawSyncDuration(), func() { n.awaitDisk(n.continueFlush) })
+		n.schedule(n.drawWriteDuration(), func() { n.awaitDisk(n.continueFlush) })
 		return
 	}
 	if errors.Is(n.flush.Err, wal.ErrNoSpace) {

@@ -104,7 +104,7 @@ func TestThrottledAppendsSurviveBlocksAndNewTerms(t *testing.T) {
 		c.waitFor("an append is refused", func() bool { return c.counts["append result: overloaded"] > 0 })
 		first := c.n1.getNode()
 		waitForQueue := func() {
-			c.waitFor("the queue has most of a second's allowance", func() bool { return first.core.GetThrottledBytes() > 3500 })
+			c.waitFor("the queue has most of a second's allowance", func() bool { return first.core.GetQueuedBytes() > 3500 })
 		}
 		waitForQueue()
 		c.sync2.pauseProcess()

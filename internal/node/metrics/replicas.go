@@ -181,6 +181,7 @@ func (s *problemSet) addReplica(sample *replicaSample, now time.Time) {
 	add("not_writable", severityCritical, !primary.Writable && !primary.IsAtMaxBytes)
 	add("max_bytes", severityCritical, primary.IsAtMaxBytes)
 	add("max_write_rate", severityWarning, primary.IsAtMaxWriteRate)
+	add("overloaded", severityWarning, primary.IsOverloaded)
 	add("history_lost", severityCritical, len(primary.Lost) > 0 || isRecent(findLossTime(sample.configuration.Losses)))
 	add("history_unavailable", severityWarning, len(primary.Unavailable) > 0)
 	if receiver := wire.FindReceiver(sample.receivers, wire.ReceiverStreaming); hasDatabase {

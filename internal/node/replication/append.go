@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/admission"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -17,7 +18,7 @@ type Request struct {
 	LogKind topology.LogKind
 	// MayKeepPayload lets Submit take the payload's memory instead of copying it.
 	MayKeepPayload bool
-	// HasFlowControl marks a writer that bounds its unanswered appends and cannot retry one. max_write_rate only delays it.
+	// HasFlowControl marks a writer that bounds its unanswered appends and cannot retry one. Limits and overload only delay it.
 	HasFlowControl     bool
 	caller             Caller
 	recordCount        int
@@ -75,26 +76,14 @@ func (n *Node) Submit(now time.Time, request *Request) (isPayloadKept bool) {
 		n.refuseAppend(request, n.newNotPrimaryError())
 	case int64(request.largestRecordBytes) > n.getPolicy().MaxRecordBytes && !p.mayBeDuplicate(request):
 		n.refuseOversizedAppend(request)
-	case p.maySequence && p.limiter.bytesPerSecond > 0:
-		isPayloadKept = p.throttleAppend(now, request)
 	case p.maySequence:
-		p.sequenceAppend(now, request)
+		isPayloadKept = p.admitAppend(now, request)
 	case now.Sub(p.blockedSince) < maxDeferral:
 		p.deferred, isPayloadKept = append(p.deferred, request.retainPayload()), request.MayKeepPayload
 	default:
 		n.refuseAppend(request, p.refusal)
 	}
 	return isPayloadKept
-}
-
-// RefuseExcess answers an append for which the host has no room: with the reason why the log is blocked, or else with refusal.
-func (n *Node) RefuseExcess(request *Request, refusal *wire.Error) {
-	if n.primary != nil && n.primary.refusal != nil {
-		refusal = n.primary.refusal
-	} else if n.GetThrottledBytes() > 0 {
-		refusal = n.primary.limiter.newRefusal()
-	}
-	n.refuseAppend(request, refusal)
 }
 
 func (n *Node) refuseOversizedAppend(request *Request) {
@@ -118,8 +107,8 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 	code, storedOffset, isDuplicate := p.sequencer.producers.ClassifyAppend(&request.Append)
 	switch kindRefusal := p.kindGuard.CheckWriter(p.node.GetConfiguration().LogKind, request.LogKind, p.isLogEmpty); {
 	case isDuplicate && (request.ExpectedOffset == wire.AnyOffset || request.ExpectedOffset == storedOffset):
-		p.awaitSaved(request, storedOffset)
-		p.resolveWaiters()
+		p.awaitSaved(request, storedOffset, admission.Ticket{})
+		p.resolveWaiters(now)
 	case isDuplicate, code == wire.CodeChecksumMismatch:
 		p.node.refuseAppend(request, wire.NewError(wire.CodeChecksumMismatch,
 			"sequence %d of this producer belongs to the append at offset %d, whose records or expected offset differ; a new append needs a higher sequence",
@@ -153,7 +142,7 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 			RecordCount:     request.recordCount,
 			Payload:         request.Payload,
 		}, request.Checksum)
-		p.awaitSaved(request, nextOffset)
+		p.awaitSaved(request, nextOffset, p.window.Add(now, len(request.Payload)))
 		// PostgreSQL has grouped its commits already, so WAL does not wait for the local flush in progress.
 		if p.sequencer.isBatchFull(p.node.getPolicy().SegmentBytes) || request.LogKind == topology.LogKindPostgres {
 			p.sealBatch(now)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/admission"
 	"github.com/epochlog/epochlog/internal/node/barrier"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -43,6 +44,8 @@ type waiter struct {
 	term         ids.Term
 	endOffset    ids.Offset
 	payloadBytes int
+	// ticket is zero for a retry.
+	ticket admission.Ticket
 }
 
 func (w *waiter) resolve(node *Node, result wire.AppendResult) {
@@ -76,12 +79,12 @@ func (p *primary) advanceSaved(now time.Time) {
 	if durable.Position >= p.markerEnd {
 		node.caughtUp = true
 		node.raiseSaved(durable)
-		p.resolveWaiters()
+		p.resolveWaiters(now)
 	}
 	p.confirmTerm(node.getStampTime(echo))
 }
 
-func (p *primary) awaitSaved(request *Request, offset ids.Offset) {
+func (p *primary) awaitSaved(request *Request, offset ids.Offset, ticket admission.Ticket) {
 	p.waiters = append(p.waiters, waiter{
 		caller:       request.caller,
 		log:          request.Log,
@@ -91,17 +94,24 @@ func (p *primary) awaitSaved(request *Request, offset ids.Offset) {
 		term:         p.findTerm(offset),
 		endOffset:    p.sequencer.getNextOffset(),
 		payloadBytes: len(request.Payload),
+		ticket:       ticket,
 	})
 }
 
-func (p *primary) resolveWaiters() {
+func (p *primary) resolveWaiters(now time.Time) {
 	if !p.isSavedKnown() || p.node.peers.GetConflict() != nil {
 		return
 	}
-	count := 0
+	count, last := 0, new(admission.Ticket)
 	for ; count < len(p.waiters) && p.waiters[count].endOffset <= p.node.saved.Offset; count++ {
 		saved := &p.waiters[count]
 		saved.resolve(p.node, wire.AppendResult{Offset: saved.offset, Term: saved.term})
+		if !saved.ticket.IsZero() {
+			last = &saved.ticket
+		}
+	}
+	if !last.IsZero() {
+		p.recordSaved(now, *last)
 	}
 	p.waiters = slices.Delete(p.waiters, 0, count)
 }

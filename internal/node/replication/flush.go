@@ -120,7 +120,7 @@ func (n *Node) startFlush(now time.Time) {
 		return
 	}
 	arrivalTime := now.Sub(d.flushStartedAt)
-	isBulk := float64(unflushedBytes) > max(bulkBytes, bulkBytesPerSecond*arrivalTime.Seconds())
+	isBulk := n.isBulk(now) || float64(unflushedBytes) > max(bulkBytes, bulkBytesPerSecond*arrivalTime.Seconds())
 	isQuiet := n.isJournalShared() && unflushedBytes < writeBehindBytes
 	// A disk that cannot take every byte twice must not build up a backlog.
 	isBehind := d.write != nil && now.Sub(d.writeStartedAt) >= n.getStoreInterval()+maxStoreFlushes*d.flushTimes[0]

@@ -54,6 +54,8 @@ type follower struct {
 	drainBlocker wire.DrainBlocker
 	// urgent is true if this node was in the wait set, or warm, at the last Ship.
 	urgent bool
+	// isBulk is that of the last Ship.
+	isBulk bool
 	// isRepairRejected is true if a peer's batches did not fit the log around the damage at the last repair.
 	isRepairRejected bool
 	// limits are those of the last Ship.
@@ -123,7 +125,7 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 	}
 	node.keeper.SetLimits(ship.Limits)
 	f.limits = ship.Limits
-	f.echo, f.urgent, f.primaryFirst = ship.Stamp, ship.Urgent, ship.First
+	f.echo, f.urgent, f.isBulk, f.primaryFirst = ship.Stamp, ship.Urgent, ship.IsBulk, ship.First
 	f.echoedAt, f.arrivingBytes = now, 0
 	f.observeContention(now, ship)
 	state := node.log.GetState()

@@ -226,7 +226,7 @@ func (n *Node) GetTickInterval() time.Duration {
 func (n *Node) HasOnlyDeferrableWork() bool {
 	p := n.primary
 	return p != nil && (!p.maySequence || p.sequencer.end.Offset == p.startOffset) && p.sequencer.isBatchEmpty() &&
-		len(p.deferred) == 0 && len(p.limiter.queue) == 0 && p.barriers.IsEmpty() && n.GetTickInterval() == TickInterval
+		len(p.deferred) == 0 && p.queue.IsEmpty() && p.barriers.IsEmpty() && n.GetTickInterval() == TickInterval
 }
 
 func (n *Node) detectLocalPause(now time.Time) {

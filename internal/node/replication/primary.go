@@ -131,7 +131,7 @@ func (p *primary) stepDown() {
 	p.node.follower.freshness = readview.NewFreshness(p.getFreshTime())
 	p.node.follower.urgent = false
 	refusal := p.node.newNotPrimaryError()
-	p.deferThrottled()
+	p.deferQueued()
 	p.refuseDeferred(refusal)
 	p.abandonWaiters(refusal)
 }
@@ -164,7 +164,7 @@ func (p *primary) isIdle() bool { return p.writeRate.bytesPerSecond == 0 && p.ha
 func (p *primary) hasNoWork() bool {
 	saved := p.node.saved
 	return saved == p.sequencer.end && p.sequencer.isBatchEmpty() &&
-		len(p.limiter.queue) == 0 && p.refusal == nil && p.proposal == nil && p.barriers.IsEmpty() && !p.switchover.IsPending() &&
+		p.queue.IsEmpty() && p.refusal == nil && p.proposal == nil && p.barriers.IsEmpty() && !p.switchover.IsPending() &&
 		!slices.ContainsFunc(p.standbys, func(s *standby) bool {
 			return s.attached && s.isShippable() && (s.ack.Received.Position < saved.Position || s.announcedSaved < saved.Position)
 		})

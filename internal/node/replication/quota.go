@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/logkind"
@@ -16,9 +15,6 @@ import (
 const (
 	// burstDuration is the time whose allowance an idle log may use at once.
 	burstDuration = 100 * time.Millisecond
-	// maxThrottleDelay and maxThrottledBytes bound the queue. An append beyond either is refused.
-	maxThrottleDelay  = time.Second
-	maxThrottledBytes = wire.MaxLinkBytes
 	// throttleReportDuration is how long the status shows that an append was delayed or refused.
 	throttleReportDuration = 10 * time.Second
 )
@@ -30,14 +26,11 @@ type rateLimiter struct {
 	bytesPerSecond int64
 	balanceBytes   float64
 	refilledAt     time.Time
-	// queue holds unsequenced appends in order of arrival, and queuedBytes is the size of their payloads.
-	queue       []Request
-	queuedBytes int
-	// throttledAt is when an append was last queued or refused.
+	// throttledAt is when an append last waited for the rate.
 	throttledAt time.Time
 }
 
-// setRate requires an empty queue. An overdraft outlasts a change of the rate, unless that lifts the limit.
+// setRate keeps an overdraft, unless it lifts the limit.
 func (l *rateLimiter) setRate(now time.Time, bytesPerSecond int64) {
 	l.refill(now)
 	if l.balanceBytes >= 0 || bytesPerSecond == 0 {
@@ -52,6 +45,14 @@ func (l *rateLimiter) refill(now time.Time) {
 	l.refilledAt = now
 }
 
+func (l *rateLimiter) hasAllowance(now time.Time) bool {
+	if l.bytesPerSecond == 0 {
+		return true
+	}
+	l.refill(now)
+	return l.balanceBytes >= 0
+}
+
 // charge counts a sequenced append, so a retry or a failed condition uses no allowance.
 func (l *rateLimiter) charge(payloadBytes int) {
 	if l.bytesPerSecond > 0 {
@@ -59,12 +60,8 @@ func (l *rateLimiter) charge(payloadBytes int) {
 	}
 }
 
-func (l *rateLimiter) isQueueFull() bool {
-	return l.queuedBytes >= maxThrottledBytes || float64(l.queuedBytes)-l.balanceBytes > float64(l.bytesPerSecond)*maxThrottleDelay.Seconds()
-}
-
 func (l *rateLimiter) isThrottling(now time.Time) bool {
-	return len(l.queue) > 0 || !l.throttledAt.IsZero() && now.Sub(l.throttledAt) < throttleReportDuration
+	return !l.throttledAt.IsZero() && now.Sub(l.throttledAt) < throttleReportDuration
 }
 
 func (l *rateLimiter) newRefusal() *wire.Error {
@@ -72,71 +69,10 @@ func (l *rateLimiter) newRefusal() *wire.Error {
 		"retry later, or raise the limit with `epochlog policy set max_write_rate SIZE`", units.FormatBytes(l.bytesPerSecond))
 }
 
-// GetThrottledBytes returns the size of the appends that wait for max_write_rate.
-func (n *Node) GetThrottledBytes() int64 {
-	if n.primary == nil {
-		return 0
-	}
-	return int64(n.primary.limiter.queuedBytes)
-}
-
 // isExemptFromQuotas is true of PostgreSQL's fences and of the states that they rely on, since a database's failover needs both.
+// They do not wait under overload either.
 func isExemptFromQuotas(request *Request) bool {
 	return request.LogKind == topology.LogKindPostgres && logkind.HasOnlyMarkers(request.Payload)
-}
-
-// throttleAppend sequences, queues or refuses an append to a log with max_write_rate.
-func (p *primary) throttleAppend(now time.Time, request *Request) (isPayloadKept bool) {
-	l := &p.limiter
-	l.refill(now)
-	if len(l.queue) == 0 && l.balanceBytes >= 0 || p.mayBypassQueue(request) {
-		p.sequenceAppend(now, request)
-		return false
-	}
-	l.throttledAt = now
-	if l.isQueueFull() && !request.HasFlowControl {
-		p.node.refuseAppend(request, l.newRefusal())
-		return false
-	}
-	l.queue = append(l.queue, request.retainPayload())
-	l.queuedBytes += len(request.Payload)
-	return request.MayKeepPayload
-}
-
-// mayBypassQueue is true of a retry, and of an exempt append that follows no queued one of its producer.
-func (p *primary) mayBypassQueue(request *Request) bool {
-	code, _, isDuplicate := p.sequencer.producers.ClassifyAppend(&request.Append)
-	return isDuplicate || code == wire.CodeOK && isExemptFromQuotas(request)
-}
-
-// advanceThrottled sequences the queued appends that max_write_rate allows by now.
-func (p *primary) advanceThrottled(now time.Time) {
-	l, bytesPerSecond := &p.limiter, p.node.getPolicy().MaxWriteRate
-	if bytesPerSecond != l.bytesPerSecond {
-		p.deferThrottled()
-		l.setRate(now, bytesPerSecond)
-	}
-	if len(l.queue) == 0 {
-		return
-	}
-	if !p.maySequence {
-		p.deferThrottled()
-		return
-	}
-	l.refill(now)
-	for len(l.queue) > 0 && l.balanceBytes >= 0 { // A halt empties the queue.
-		request := l.queue[0]
-		l.queue[0] = Request{}
-		l.queue = l.queue[1:]
-		l.queuedBytes -= len(request.Payload)
-		p.sequenceAppend(now, &request)
-	}
-}
-
-// deferThrottled moves the queue to the deferred appends, which are all submitted again or refused.
-func (p *primary) deferThrottled() {
-	p.deferred = slices.Concat(p.limiter.queue, p.deferred)
-	p.limiter.queue, p.limiter.queuedBytes = nil, 0
 }
 
 // checkMaxBytes returns a refusal while the policy's history window is larger than max_bytes. Log that
@@ -166,6 +102,7 @@ func (p *primary) checkMaxBytes(now time.Time) *wire.Error {
 // describeQuotas completes a status that has the other reasons for refusing appends.
 func (p *primary) describeQuotas(now time.Time, status *wire.PrimaryStatus) {
 	status.IsAtMaxWriteRate = p.limiter.isThrottling(now)
+	status.IsOverloaded = p.overload.IsOverloaded(now)
 	if refusal := p.checkMaxBytes(now); refusal != nil && status.Writable {
 		status.Writable, status.Reason, status.IsAtMaxBytes = false, refusal.Message, true
 	}

@@ -77,6 +77,9 @@ type BoundsResult struct {
 // host calls it whenever no further event is waiting, and so sets the size of a
 // batch: group commit needs no timer.
 func (n *Node) TakeReady(now time.Time, ready *Ready) {
+	if n.primary != nil {
+		n.primary.admitQueued(now)
+	}
 	n.startDiskWork(now)
 	if n.primary != nil && now.Sub(n.primary.sealedAt) >= batchSpacing {
 		n.primary.sealBatch(now) // The standbys' flushes need not wait for the local one.

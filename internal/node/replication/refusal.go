@@ -41,7 +41,7 @@ type refusalState struct {
 	hasSentMarker bool
 	// deferred holds the appends that wait for the block to end.
 	deferred []Request
-	limiter  rateLimiter
+	admissionState
 }
 
 // updateRefusal decides whether appends can be sequenced, and settles the
@@ -68,7 +68,7 @@ func (p *primary) updateRefusal(now time.Time) {
 	case p.refusal != nil && now.Sub(p.blockedSince) >= maxDeferral:
 		p.refuseDeferred(p.refusal)
 	}
-	p.advanceThrottled(now)
+	p.reviewQueue(now)
 	if p.maySequence {
 		deferred := p.deferred
 		p.deferred = nil

@@ -30,6 +30,10 @@ type shippingState struct {
 	sentFirst  ids.Position
 	informedAt wire.Stamp
 	priority   traffic.Priority
+	// linkQueuedAt is when reviewNetwork last saw a queue on the link.
+	linkQueuedAt time.Time
+	// peakLinkDelay is the highest linkDelay since that review. Answers arrive in bursts, and the last has waited least.
+	peakLinkDelay time.Duration
 }
 
 // updatePriority also reaches the frame that the host is sending, and the link's queued request.
@@ -124,7 +128,7 @@ func (p *primary) fillShip(now time.Time, s *standby) bool {
 		frame.CompressionTerm = p.term
 	}
 	switch {
-	case !s.isShippable(), route.IsRelayed(), s.isFetching(), !link.Window.Allows(link.cursor), !p.hasSpaceForLog(s):
+	case !s.isShippable(), route.IsRelayed(), s.isFetching(), !link.Window.Allows(link.cursor), !p.hasSpaceForLog(s), p.isHeldBack(now, s):
 	case s.isFedAtOnce():
 		frame.Limit = p.sequencer.end.Position
 	default:
@@ -149,7 +153,7 @@ func (p *primary) fillShip(now time.Time, s *standby) bool {
 	frame.Ship = wire.Ship{
 		Stamp: p.node.getStamp(now), Urgent: s.isFedAtOnce(), IsLinkTest: s.rejoin.IsTesting(),
 		Limits: s.order.Limits, First: p.copyStart.Position,
-		Echo: s.ack.Stamp, EchoDelay: now.Sub(s.ackedAt), IsDiskShared: p.sharesDiskWithCommits(now, s),
+		Echo: s.ack.Stamp, EchoDelay: now.Sub(s.ackedAt), IsDiskShared: p.sharesDiskWithCommits(now, s), IsBulk: p.node.isBulk(now),
 	}
 	if p.isSavedKnown() {
 		frame.Ship.Saved = p.node.saved

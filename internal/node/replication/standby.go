@@ -198,6 +198,7 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 func (s *standby) measureLinkDelay(arrivedAt time.Time, ack *wire.Ack) {
 	// Queues only add to a sample, so low ones are trusted more.
 	s.linkDelay = max(0, arrivedAt.Sub(s.node.getStampTime(ack.Echo))-ack.EchoDelay)
+	s.peakLinkDelay = max(s.peakLinkDelay, s.linkDelay)
 	s.roundTrip = min(s.linkDelay, s.roundTrip+s.roundTrip/64+time.Microsecond)
 }
 

@@ -52,6 +52,7 @@ type Producer struct {
 	isPaused        bool
 	isStalled       bool
 	lastRefusal     error
+	congestion      congestionWindow
 	// stopping holds the streams to cancel once no result is outstanding.
 	stopping    []stop
 	completions []Completion
@@ -179,7 +180,7 @@ func (p *Producer) Next() (wire.Append, bool) {
 }
 
 func (p *Producer) findSendable() *request {
-	if !p.isConnected || p.isPaused {
+	if !p.isConnected || p.isPaused || p.congestion.isFull(p.inFlightCount) {
 		return nil
 	}
 	for index, request := range p.requests {
@@ -218,6 +219,9 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 	answered.isInFlight = false
 	p.inFlightCount--
 	p.isStalled = false
+	if !p.isPaused {
+		p.congestion.observeResult(result.Code, p.inFlightCount+1)
+	}
 
 	isRetryable := false
 	switch result.Code { //nolint:exhaustive // Every other code is final.

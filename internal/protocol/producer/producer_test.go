@@ -211,3 +211,35 @@ func TestAdmissionIsInOrderAndTouchesOnlyAdmittedAppends(t *testing.T) {
 	p.Cancel(canceled, context.Canceled)
 	expectEvents("canceled false", "last true")
 }
+
+func TestWindowShrinksAfterOverloadAndGrowsAgain(t *testing.T) {
+	p, stream := New(ids.ProducerID{1}, 1<<30), &Stream{}
+	p.Connect(0, 1<<20)
+	// answerWindow sends all that the producer allows, and returns the number of requests.
+	answerWindow := func(code wire.Code) int {
+		for p.GetBufferedBytes() < 2*wire.MaxUnresolvedAppends*MaxSharedBytes {
+			submitRecord(t, p, stream, wire.AnyOffset, string(make([]byte, MaxSharedBytes/2+1)))
+		}
+		var sent []wire.Append
+		for request, found := p.Next(); found; request, found = p.Next() {
+			sent = append(sent, request)
+		}
+		for _, request := range sent {
+			p.HandleResult(request.NewResult(code, ""))
+		}
+		p.Resume()
+		return len(sent)
+	}
+	var counts []int
+	for range 6 {
+		counts = append(counts, answerWindow(wire.CodeOverloaded))
+	}
+	if expected := []int{32, 16, 8, 4, 2, 2}; !slices.Equal(counts, expected) {
+		t.Fatalf("the windows had %v requests, expected %v", counts, expected)
+	}
+	for expected := minCongestionWindow; expected <= wire.MaxUnresolvedAppends; expected++ {
+		if actual := answerWindow(wire.CodeOK); actual != expected {
+			t.Fatalf("the window had %d requests, expected %d", actual, expected)
+		}
+	}
+}

@@ -85,7 +85,9 @@ type Ship struct {
 	EchoDelay time.Duration
 	// IsDiskShared is true while commits of other members use the standby's disk.
 	IsDiskShared bool
-	Batches      []byte
+	// IsBulk is true while the log is short of bandwidth, so that the standby should write each byte only once.
+	IsBulk  bool
+	Batches []byte
 }
 
 // ShipPrefixBytes is the size of a Ship frame before its batches, as this build encodes it.
@@ -111,7 +113,7 @@ func (s *Ship) appendPrefix(buffer []byte, frameType Type, dataBytes int) []byte
 		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Limits.Epoch), uint64(s.Limits.KeepFrom), uint64(s.Limits.PolicyFrom), uint64(s.Limits.OwnFrom),
 		uint64(s.First),
 		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt), encodeFlag(s.IsLinkTest),
-		uint64(s.Echo), uint64(s.EchoDelay), encodeFlag(s.IsDiskShared))
+		uint64(s.Echo), uint64(s.EchoDelay), encodeFlag(s.IsDiskShared)|encodeFlag(s.IsBulk)<<1)
 }
 
 func (d *LinkDecoder) parseShip(body []byte, isCompressed bool) (*Ship, error) {
@@ -127,15 +129,16 @@ func (d *LinkDecoder) parseShip(body []byte, isCompressed bool) (*Ship, error) {
 			Epoch: ids.Epoch(fields.ReadUint64()), KeepFrom: ids.Position(fields.ReadUint64()),
 			PolicyFrom: ids.Position(fields.ReadUint64()), OwnFrom: ids.Position(fields.ReadUint64()),
 		},
-		First:        ids.Position(fields.ReadUint64()),
-		Saved:        fields.ReadPoint(),
-		FreshAt:      Stamp(fields.ReadUint64()),
-		IsLinkTest:   fields.ReadUint64() != 0,
-		Echo:         Stamp(fields.ReadUint64()),
-		EchoDelay:    time.Duration(fields.ReadUint64()),
-		IsDiskShared: fields.ReadUint64() != 0,
-		Batches:      batches,
+		First:      ids.Position(fields.ReadUint64()),
+		Saved:      fields.ReadPoint(),
+		FreshAt:    Stamp(fields.ReadUint64()),
+		IsLinkTest: fields.ReadUint64() != 0,
+		Echo:       Stamp(fields.ReadUint64()),
+		EchoDelay:  time.Duration(fields.ReadUint64()),
+		Batches:    batches,
 	}
+	diskFlags := fields.ReadUint64()
+	d.ship.IsDiskShared, d.ship.IsBulk = diskFlags&1 != 0, diskFlags&2 != 0
 	if isCompressed {
 		if d.decompressed, err = decompressBatches(d.decompressed, batches); err != nil {
 			return nil, err

@@ -101,6 +101,8 @@ type PrimaryStatus struct {
 	// IsAtMaxBytes is true if max_bytes is the Reason. IsAtMaxWriteRate is true if max_write_rate has lately delayed or refused an append.
 	IsAtMaxBytes     bool `json:"at_max_bytes,omitempty"`
 	IsAtMaxWriteRate bool `json:"at_max_write_rate,omitempty"`
+	// IsOverloaded is true while the log's writers keep offering more than it can save.
+	IsOverloaded bool `json:"overloaded,omitempty"`
 	// Bottleneck is nil if nothing was written lately.
 	Bottleneck *Bottleneck `json:"bottleneck,omitempty"`
 }

@@ -74,7 +74,7 @@ func listSampleMessages() []Message {
 			PreviousTerm: 7, PreviousCluster: 8, Payload: []byte("\x01a")},
 		&AppendResult{Log: 9, Producer: ids.ProducerID{3, 15: 4}, Sequence: 1, Code: CodeConflict, Offset: 2, Message: "no"},
 		&ReadData{From: 1, To: 2, SavedOffset: 3, Lag: Lag{Records: 4, Bytes: 5, Staleness: 6}, Batches: makeBatch()},
-		&Ship{Stamp: 2, Urgent: true, Limits: Limits{Epoch: 7, KeepFrom: 3, PolicyFrom: 8, OwnFrom: 9}, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, IsLinkTest: true, Echo: 10, EchoDelay: 11, IsDiskShared: true, Batches: makeBatch()},
+		&Ship{Stamp: 2, Urgent: true, Limits: Limits{Epoch: 7, KeepFrom: 3, PolicyFrom: 8, OwnFrom: 9}, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, IsLinkTest: true, IsBulk: true, Echo: 10, EchoDelay: 11, IsDiskShared: true, Batches: makeBatch()},
 		&ack,
 		&CloseProducer{Log: 9, Producer: ids.ProducerID{1, 15: 2}},
 		&GetBounds{Log: 9},

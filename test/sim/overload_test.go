@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+const (
+	// overloadCapacity is the bytes a second that a limited cluster can save.
+	overloadCapacity = 1_500_000
+	heavyRecordBytes = 30_000
+	// maxLightWait is the longest that a light writer's append may take under overload.
+	maxLightWait = 2 * time.Second
+)
+
+func configureOverload(p *parameters) {
+	p.policy.SegmentBytes, p.policy.WANCompression, p.cacheBytes = 1<<20, false, 64<<20
+	p.policy.History = topology.HistoryWindow{Bytes: 2 << 20}
+	p.writerCount, p.readerCount, p.appendInterval = 1, 0, 200*time.Millisecond
+	p.diskBytes, p.reserveBytes = 1<<30, 8<<20
+}
+
+var capacityLimits = map[string]func(*scenario, int){
+	"all disks": func(c *scenario, capacity int) {
+		applyToEach(c.listHosts(kindNode), func(h *host) { h.disk.writeQueue.bytesPerSecond = capacity })
+	},
+	"the standbys' disks": func(c *scenario, capacity int) {
+		applyToEach(c.listHosts(kindNode)[1:], func(h *host) { h.disk.writeQueue.bytesPerSecond = capacity })
+	},
+	"network": func(c *scenario, capacity int) { // Each record goes to two synchronous standbys.
+		applyToEach(c.listHosts(kindNode), func(h *host) { h.egress.bytesPerSecond = 2 * capacity })
+	},
+}
+
+// heavyLoad is a set of writers that offer a fixed rate, as far as their buffers take it.
+type heavyLoad struct {
+	writers   []*writer
+	isStopped bool
+}
+
+// startHeavyLoad leaves the scenario's own writers as the light ones.
+func (c *scenario) startHeavyLoad(writerCount, bytesPerSecond int) *heavyLoad {
+	const maxPendingBytes = 24 << 20
+	load := new(heavyLoad)
+	for range writerCount {
+		w := c.addWriter()
+		w.resetTimeout = time.Hour
+		w.stream.Ordered, load.writers = true, append(load.writers, w)
+		w.repeat(time.Duration(writerCount*heavyRecordBytes)*time.Second/time.Duration(bytesPerSecond), func() {
+			if !load.isStopped && w.pendingCount*heavyRecordBytes < maxPendingBytes/max(writerCount, 3) {
+				c.submitLargeCall(w, heavyRecordBytes)
+			}
+		})
+	}
+	return load
+}
+
+// finishHeavyLoad requires that every append of the heavy writers is saved. The checks of every run see to their order.
+func (c *scenario) finishHeavyLoad(load *heavyLoad) {
+	load.isStopped = true
+	for _, limit := range capacityLimits {
+		limit(c, 0)
+	}
+	for _, w := range load.writers {
+		c.waitFor("a heavy writer has no pending append", func() bool { return w.pendingCount == 0 })
+	}
+	c.measureWorstPause(0)
+	c.waitFor("the overload has ended", func() bool { return !c.getPrimaryStatus().IsOverloaded })
+}
+
+// requireLightWriterIsServed covers the calls of the log's first writer since a time.
+func (c *scenario) requireLightWriterIsServed(since, maxWait time.Duration) {
+	for _, made := range c.calls {
+		if made.producer != c.writers[0].producer || made.submittedAt < since {
+			continue
+		}
+		wait := c.now - made.submittedAt
+		if made.isComplete {
+			wait = made.completedAt - made.submittedAt
+		}
+		c.require(made.err == nil && wait <= maxWait, "a light append of %v took %v, and ended with %v", made.submittedAt, wait, made.err)
+	}
+}
+
+func (c *scenario) requireSavedRate(duration time.Duration, minBytesPerSecond float64) {
+	since := c.now
+	c.runFor(duration)
+	rate := float64(c.measureSavedBytes(since)) / duration.Seconds()
+	c.require(rate >= minBytesPerSecond, "%.0f bytes a second were saved, expected at least %.0f", rate, minBytesPerSecond)
+}
+
+func TestOverloadedLogSavesItsCapacityAndServesALightWriter(t *testing.T) {
+	loads := map[string]struct{ writerCount, factor int }{"one writer at 3 times": {1, 3}, "30 writers at 10 times": {30, 10}}
+	for limitName, limit := range capacityLimits {
+		for loadName, offered := range loads {
+			t.Run(limitName+"/"+loadName, func(t *testing.T) {
+				runScenario(t, configureOverload, func(c *scenario) {
+					limit(c, overloadCapacity)
+					since, term := c.now, c.getNewest().Term
+					load := c.startHeavyLoad(offered.writerCount, offered.factor*overloadCapacity)
+					c.runFor(5 * time.Second)
+					c.requireSavedRate(15*time.Second, 0.9*overloadCapacity)
+					c.requireLightWriterIsServed(since, maxLightWait)
+					c.require(c.getPrimaryStatus().IsOverloaded, "the status does not say that the log is overloaded")
+					c.require(c.counts["append result: overloaded"] > 0, "no append was refused")
+					c.requireCount("append result: unavailable", 0)
+					c.requireTerm(term)
+					c.finishHeavyLoad(load)
+				})
+			})
+		}
+	}
+}
+
+func TestOverloadedLogIsNamedAndStopsNoOther(t *testing.T) {
+	runScenario(t, configureOverload, func(c *scenario) {
+		lab := c.startNamedLog("lab", "all")
+		capacityLimits["all disks"](c, overloadCapacity)
+		since := c.now
+		load := lab.startHeavyLoad(4, 5*overloadCapacity)
+		c.runFor(5 * time.Second)
+		lab.requireSavedRate(10*time.Second, 0.9*overloadCapacity)
+		c.requireLightWriterIsServed(since, maxLightWait)
+		c.require(lab.getPrimaryStatus().IsOverloaded && !c.getPrimaryStatus().IsOverloaded, "the status names the wrong log")
+		lab.finishHeavyLoad(load)
+	})
+}
+
+func TestChangesCompleteUnderOverload(t *testing.T) {
+	switchOver := func(c *scenario, target *host) func() bool {
+		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover, Name: target.Name})
+		return func() bool { return c.getPrimaryHost() == target }
+	}
+	remove := func(c *scenario, h *host) func() bool {
+		c.removeStandby(h)
+		return func() bool { return c.getNewest().FindMemberByName(h.Name) == nil }
+	}
+	changes := map[string]func(*scenario) (isComplete func() bool){
+		"switchover to a synchronous standby": func(c *scenario) func() bool { return switchOver(c, c.sync1) },
+		"switchover to a lagging standby":     func(c *scenario) func() bool { return switchOver(c, c.n6) },
+		"removal of a synchronous standby":    func(c *scenario) func() bool { return remove(c, c.sync1) },
+		"removal of an asynchronous standby":  func(c *scenario) func() bool { return remove(c, c.n6) },
+		"join": func(c *scenario) func() bool {
+			added := c.startStandby("n7", 1)
+			added.disk.writeQueue.bytesPerSecond = c.n6.disk.writeQueue.bytesPerSecond
+			return func() bool { return c.findMember(added).State == topology.StateActive }
+		},
+		"join after a dropped hold": func(c *scenario) func() bool {
+			c.n6.cutPower()
+			c.setPolicy("max_hold_bytes", "1MiB")
+			c.hasSmallDisk = true
+			c.waitFor("n6 has lost its hold", func() bool { return c.findMember(c.n6).State == topology.StateNeedsResync })
+			c.setPolicy("max_hold_bytes", "0")
+			c.n6.startProcess()
+			return func() bool { return c.findMember(c.n6).State == topology.StateActive }
+		},
+	}
+	for _, limitName := range []string{"all disks", "network"} {
+		for changeName, startChange := range changes {
+			t.Run(limitName+"/"+changeName, func(t *testing.T) {
+				runScenario(t, configureOverload, func(c *scenario) {
+					capacityLimits[limitName](c, overloadCapacity)
+					since := c.now
+					load := c.startHeavyLoad(4, 5*overloadCapacity)
+					c.runFor(8 * time.Second)
+					c.requireLightWriterIsServed(since, maxLightWait)
+					isComplete := startChange(c)
+					c.waitUntil(checkScenario, time.Minute, 10*time.Millisecond, func() string {
+						if isComplete() {
+							return ""
+						}
+						return "the change is not complete"
+					})
+					c.runFor(2 * time.Second)
+					c.requireLightWriterIsServed(since, 2*maxLightWait) // Writes may also wait for a candidate that lags.
+					c.finishHeavyLoad(load)
+				})
+			})
+		}
+	}
+}
+
+func TestSlowFlushesAndStallsRefuseNoAppend(t *testing.T) {
+	const bytesPerSecond = 6_000_000
+	faults := map[string]func(*scenario){
+		"flushes of 200 ms": func(c *scenario) {
+			applyToEach(c.listHosts(kindNode), func(h *host) { h.disk.extraSyncLatency = 200 * time.Millisecond })
+		},
+		"a stall of the primary's disk": func(c *scenario) { c.n1.disk.hungUntil = c.now + 1500*time.Millisecond },
+		"a failover":                    func(c *scenario) { c.n1.killProcess() },
+	}
+	for name, inject := range faults {
+		t.Run(name, func(t *testing.T) {
+			configure := func(p *parameters) { // Each segment costs two more flushes.
+				configureOverload(p)
+				p.policy.SegmentBytes, p.journalBytes = 64<<20, 16<<20
+			}
+			runScenario(t, configure, func(c *scenario) {
+				load := c.startHeavyLoad(4, bytesPerSecond)
+				c.runFor(time.Second)
+				inject(c)
+				c.runFor(4 * time.Second)
+				c.requireSavedRate(3*time.Second, 0.85*bytesPerSecond)
+				c.requireCount("append result: overloaded", 0)
+				c.finishHeavyLoad(load)
+			})
+		})
+	}
+}
