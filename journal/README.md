@@ -17,6 +17,7 @@ has the current figures.
 | [host-state-machine](host-state-machine.md) | Who speaks to the witnesses for a node's logs, and when is a replica created, stopped or deleted? |
 | [drain](drain.md) | How does a node leave all its roles before a stop, and when does it give up? |
 | [quiescence](quiescence.md) | What does an idle log cost, and how does it stay fresh without messages? |
+| [control-plane-throughput](control-plane-throughput.md) | How many changes can the witnesses commit in a second? |
 | [cold-start](cold-start.md) | Why does a cluster collapse when thousands of logs wake at once? |
 | [archive-encryption](archive-encryption.md) | How is the archive encrypted, so that ranged reads work and a wrong key destroys nothing? |
 | [certificates-in-use](certificates-in-use.md) | How does the cluster know which certificates its clients have, and change its authority or start on empty volumes safely? |

@@ -1,5 +1,7 @@
 # Why does a cluster collapse when thousands of logs wake at once?
 
+The limits of the witnesses' leader under "Left" are removed in [control-plane-throughput](control-plane-throughput.md).
+
 ## The problem
 
 After a restart of every process, 3,000 logs on twelve nodes were not writable within three minutes on 32 idle cores, while 500 took 5 s.

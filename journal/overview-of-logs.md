@@ -1,5 +1,7 @@
 # Status, check and alerts for all logs
 
+[control-plane-throughput](control-plane-throughput.md) has the figures for 3,000 logs, whose primaries no longer wake for a status.
+
 ## Problem
 
 `status`, `check`, the dashboard and the metrics read only `default`. `check` printed OK while another log had no primary.
