@@ -16,6 +16,7 @@ has the current figures.
 | [many-logs-interfaces](many-logs-interfaces.md) | How are the cluster's record, a log's record and a node's metadata kept apart, and what remains for many logs? |
 | [host-state-machine](host-state-machine.md) | Who speaks to the witnesses for a node's logs, and when is a replica created, stopped or deleted? |
 | [drain](drain.md) | How does a node leave all its roles before a stop, and when does it give up? |
+| [automatic-switchover](automatic-switchover.md) | How does a primary that cannot work give up its role, and how does it know that the fault is its own? |
 | [quiescence](quiescence.md) | What does an idle log cost, and how does it stay fresh without messages? |
 | [control-plane-throughput](control-plane-throughput.md) | How many changes can the witnesses commit in a second? |
 | [cold-start](cold-start.md) | Why does a cluster collapse when thousands of logs wake at once? |

@@ -17,7 +17,7 @@ blocked writes for each commit set. The upgrade runbook moved `default` by hand,
 and only that process reads it. Safety depends on none of this: the selector ranks a draining standby as it ranks a retiring one, and every rule for commit sets applies unchanged.
 
 A draining primary requests an ordinary switchover. That costs one epoch and one second more than handing over directly, and gives clients and the
-PostgreSQL receiver their usual notice. It also moves a primary that has no synchronous standby.
+PostgreSQL receiver their usual notice. It also moves a primary that has no synchronous standby, and keeps the role in its site when only remote standbys are synchronous.
 
 A drained node remains a last resort. Refusing writes to keep it out would protect nothing.
 

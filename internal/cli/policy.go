@@ -104,6 +104,8 @@ failure_timeout belongs to the cluster. New logs start with the settings of the 
   wan_compression     compress WAL, and the log that goes to other sites (true or false)
   site_relay          always feed each site's asynchronous standbys through one of them (true or false)
   automatic_relay     do so while the network cannot carry every copy (true or false)
+  automatic_switchover
+                      let a primary that is slow or cut off hand over by itself (true or false)
   archive_url         s3://BUCKET/PREFIX, file:///DIRECTORY or none
   archive_interval    longest time for which a record waits to be uploaded
   archive_age         keep archived log for this long, or forever

@@ -78,6 +78,8 @@ type policyTable struct {
 	ArchiveKey       string    `toml:"archive_key"`
 	RecoveryWindow   string    `toml:"recovery_window"`
 	AutomaticRelay   bool      `toml:"automatic_relay"`
+
+	AutomaticSwitchover bool `toml:"automatic_switchover"`
 }
 
 type witnessEntry struct {
@@ -104,6 +106,7 @@ func LoadTopology(path string) (*Topology, error) {
 		FailureTimeout: duration{topology.DefaultFailureTimeout},
 		MaxHoldBytes:   largeSize{defaults.MaxHoldBytes}, MaxRecordBytes: size{defaults.MaxRecordBytes}, SegmentBytes: size{defaults.SegmentBytes},
 		WANCompression: defaults.WANCompression, SiteRelay: defaults.SiteRelay, AutomaticRelay: !defaults.ForbidsAutomaticRelay,
+		AutomaticSwitchover: defaults.AutomaticSwitchover,
 	}}
 	if err := decodeFile(path, &file); err != nil {
 		return nil, err
@@ -168,6 +171,7 @@ func (p *policyTable) buildPolicy() topology.Policy {
 	policy.MaxHoldBytes, policy.MaxRecordBytes, policy.SegmentBytes = p.MaxHoldBytes.value, p.MaxRecordBytes.value, p.SegmentBytes.value
 	policy.MaxWriteRate, policy.MaxBytes = p.MaxWriteRate.value, p.MaxBytes.value
 	policy.WANCompression, policy.SiteRelay, policy.ForbidsAutomaticRelay = p.WANCompression, p.SiteRelay, !p.AutomaticRelay
+	policy.AutomaticSwitchover = p.AutomaticSwitchover
 	return policy
 }
 

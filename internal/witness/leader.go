@@ -44,13 +44,15 @@ type leadership struct {
 	changedRounds  map[ids.LogID]bool
 	mayStartRounds bool
 
-	placer *placer
+	switchovers map[ids.LogID]*pendingSwitchover
+	placer      *placer
 }
 
 func newLeadership(now time.Time) *leadership {
 	return &leadership{
 		since: now, barriers: map[string]*barrier{}, trimsDeferredUntil: map[ids.LogID]time.Time{},
 		suspects: map[ids.LogID]*suspect{}, changedRounds: map[ids.LogID]bool{}, placer: newPlacer(),
+		switchovers: map[ids.LogID]*pendingSwitchover{},
 	}
 }
 
@@ -117,6 +119,7 @@ func (c *Core) proposeCommand(proposed command) bool {
 
 func (c *Core) tickLeadership() {
 	c.tickFailover()
+	c.tickSwitchovers()
 	maps.DeleteFunc(c.leadership.trimsDeferredUntil, func(_ ids.LogID, until time.Time) bool { return c.now.After(until) })
 	c.expireSnapshots()
 	c.recordSavedOffsets()

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -194,7 +195,7 @@ func (c *Core) handleForward(changes []topology.Change, decidedOn *basis) {
 			c.deferTrims(change.Log, roundTimeout) // If that trim ended its epoch, the sender's next attempt succeeds.
 		}
 	}
-	c.queueChanges(changes, decidedOn)
+	c.queueChanges(slices.DeleteFunc(slices.Clone(changes), c.holdSwitchover), decidedOn)
 }
 
 // newProbe asks for the report on ids.DefaultLog.

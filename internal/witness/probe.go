@@ -55,6 +55,8 @@ type hostMonitor struct {
 	timedCount uint64
 	timedAt    time.Time
 	roundTrip  time.Duration
+	// watch is set while a primary asks the leader to judge this host's link.
+	watch *linkWatch
 }
 
 func (c *Core) selectHost(endpoint wire.Endpoint) *hostMonitor {
@@ -97,6 +99,9 @@ func (c *Core) listReachableHosts() placement.Hosts {
 // getProbeDelay returns the delay after which host needs a probe before the next tick, or TickInterval.
 func (c *Core) getProbeDelay(host *hostMonitor) time.Duration {
 	delay := TickInterval
+	if host.watch != nil {
+		delay /= 2
+	}
 	for _, process := range host.processes {
 		if host.isSaving && process.silence == 0 {
 			delay = min(delay, TickInterval/2)
@@ -130,7 +135,7 @@ func (c *Core) TickDetector(now time.Time) error {
 
 func (c *Core) tickDetector() {
 	c.probeHosts(func(host *hostMonitor) bool {
-		return len(host.processes) > 0 || c.hasElapsed(host.probedAt, standbyProbeInterval)
+		return len(host.processes) > 0 || host.watch != nil || c.hasElapsed(host.probedAt, standbyProbeInterval)
 	})
 }
 
@@ -158,6 +163,7 @@ func (c *Core) probeHost(host *hostMonitor) {
 	}
 	probe.CanCommit = probe.CanCommit && c.findLeader() != nil && c.replica.Halt == nil
 	host.probedAt = c.now
+	host.recordProbe(c.now, probe.Nonce.Count)
 	if host.timedCount == 0 || c.hasElapsed(host.timedAt, c.getCluster().FailureTimeout) {
 		host.timedCount, host.timedAt = probe.Nonce.Count, c.now
 	}
@@ -208,6 +214,7 @@ func (c *Core) handleHostReply(name string, reply *wire.ProbeReply) {
 	if reply.Nonce.Count == host.timedCount {
 		host.recordRoundTrip(c.now.Sub(host.timedAt))
 	}
+	host.recordReply(c.now, reply.Nonce.Count)
 	c.judgeProcesses(host, reply)
 	c.judgeReplicas(host, reply)
 	for _, saved := range reply.Saved {

@@ -164,6 +164,9 @@ func (c *Core) listRounds(log ids.LogID) (rounds []*round) {
 		if suspected := c.leadership.suspects[log]; suspected != nil && suspected.round != nil {
 			rounds = append(rounds, suspected.round)
 		}
+		if pending := c.leadership.switchovers[log]; pending != nil && pending.round != nil {
+			rounds = append(rounds, pending.round)
+		}
 	}
 	return append(rounds, c.operatorRounds[log]...)
 }
@@ -182,6 +185,7 @@ func (c *Core) recordRoundRefusal(name string) {
 	logs := slices.Collect(maps.Keys(c.operatorRounds))
 	if c.leadership != nil {
 		logs = slices.AppendSeq(logs, maps.Keys(c.leadership.suspects))
+		logs = slices.AppendSeq(logs, maps.Keys(c.leadership.switchovers))
 	}
 	for _, log := range logs {
 		for _, active := range c.listRounds(log) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -98,14 +99,23 @@ func TestWithoutWitnessMajorityWritesContinueAndFailoverWaits(t *testing.T) {
 	}
 }
 
-func TestPrimaryThatOnlyWitnessesReachWaitsForARestart(t *testing.T) {
+func TestPrimaryThatOnlyWitnessesReachWaitsForASwitchover(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t, newTwoSiteTopology())
 	before := c.GetStatus()
 	c.Must(c.inject.AddPartition(linkemulator.Partition{From: []string{"main-1"}, To: []string{"main-2", "main-3", "east-1", "east-2"}}))
-	awaitFinding(c.Cluster, "primary_isolated", "restart epochlog-node@main-1")
-	expectEqual(t, "the term before the restart", c.GetStatus().Term, before.Term)
-	c.Must(errors.Join(c.inject.Terminate("main-1"), c.inject.Restore("main-1")))
+	awaitFinding(c.Cluster, "primary_isolated", "epochlog switchover")
+	expectEqual(t, "the term before the switchover", c.GetStatus().Term, before.Term)
+	isolated := c.AwaitFullStatus("the primary has lost every link", func(status *admin.Status) bool {
+		return !slices.ContainsFunc(status.Members, func(member admin.MemberStatus) bool {
+			return !member.Reachable || member.Connected && member.Name != "main-1"
+		})
+	})
+	index := slices.IndexFunc(isolated.Members, func(member admin.MemberStatus) bool { return member.Role == topology.RoleAsync })
+	if result := c.Run("", "switchover", "--to", isolated.Members[index].Name); !strings.Contains(result.Stderr, "is not synchronous") {
+		t.Fatalf("a switchover to an asynchronous standby gave %v, expected a refusal that says so", result)
+	}
+	c.MustRunWhenReachable("switchover", "--wait")
 	c.awaitReplacement("main-1")
 	c.awaitRecords(windowRecords)
 }

@@ -120,7 +120,7 @@ func testPrimaryWithForeignLog(t *testing.T, hasSavedPoint bool) {
 	c.Must(err)
 	other.MustRun(strings.Repeat("longer\n", foreignCount), "append")
 	other.Must(other.Kill("witness-1", "witness-2", "witness-3")) // Otherwise the source would hand over.
-	other.Must(other.Terminate(source)) // This stores the saved point.
+	other.Must(other.Terminate(source))                           // This stores the saved point.
 	if !hasSavedPoint {
 		c.Must(os.WriteFile(filepath.Join(sourceDirectory, "hint"), earlierManifest, 0o600))
 	}

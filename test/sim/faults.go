@@ -31,6 +31,7 @@ var faultActions = []action{
 	{"pause", (*logSimulation).injectPause},
 	{"partition", (*logSimulation).injectPartition},
 	{"isolated primary", (*logSimulation).isolatePrimary},
+	{"primary that cannot work", (*logSimulation).injectPrimaryFault},
 	{"unreliable control messages", (*logSimulation).injectControlFaults},
 	{"broken connection", (*logSimulation).breakConnection},
 	{"stalled connection", (*logSimulation).stallConnection},

@@ -89,7 +89,41 @@ func (s *logSimulation) drainRandomNode() {
 
 // checkOffer requires a cause for each switchover that no operator has requested.
 func (s *logSimulation) checkOffer(previous *topology.View, change topology.Change) {
-	if change.Kind == topology.KindOfferSwitchover && !s.findOpening(previous.Primary()).wasDrained {
+	if change.NeedsReport {
+		s.count("witnesses decided a " + string(change.Kind))
+	}
+	switch {
+	case change.Kind != topology.KindOfferSwitchover:
+	case change.Value == "" && !s.findOpening(previous.Primary()).wasDrained:
 		s.fail(checkFailover, "the primary offered a switchover in epoch %d, and nobody had drained it", previous.Epoch)
+	case change.Value != "" && !previous.Policy.AutomaticSwitchover:
+		s.fail(checkFailover, "the primary offered a switchover in epoch %d, and automatic_switchover is off", previous.Epoch)
+	case change.Value != "":
+		s.count("automatic switchover: " + change.Value)
+	}
+}
+
+// cutOffFromNodes leaves h its witnesses and clients.
+func (s *logSimulation) cutOffFromNodes(h *host) (heal func()) {
+	return s.partitionHosts([]*host{h}, selectElements(s.listHosts(kindNode), func(other *host) bool { return other != h }))
+}
+
+// injectPrimaryFault lasts long enough for a handover, which the policy or an operator may ask for.
+func (s *logSimulation) injectPrimaryFault() {
+	primary, duration := s.getPrimaryHost(), s.getNewest().FailureTimeout+s.drawDuration(time.Second, 4*time.Second)
+	switch slowed := primary.disk; s.random.IntN(4) {
+	case 0:
+		slowed.extraSyncLatency = 300 * time.Millisecond
+		s.scheduleUndoAfter(duration, func() { slowed.extraSyncLatency = 0 })
+	case 1:
+		s.linkFaults[primary] = linkFault{lossRate: 0.1}
+		s.scheduleUndoAfter(duration, func() { delete(s.linkFaults, primary) })
+	default:
+		s.scheduleUndoAfter(duration, s.cutOffFromNodes(primary))
+	}
+	if s.drawChance(0.5) {
+		s.submitAnywhere(topology.Change{Kind: topology.KindSetPolicy, Key: "automatic_switchover", Value: "true"})
+	} else {
+		s.changeMember(topology.KindRequestSwitchover, s.getMemberHost(drawElement(s.random, s.getNewest().CommitSet...).Member))
 	}
 }

@@ -3,6 +3,7 @@ package commitset
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -14,19 +15,34 @@ const (
 	switchoverTimeout = 30 * time.Second
 )
 
-// Switchover hands the term over when an operator asked for that, or the primary is retiring or not sync_eligible.
+// Switchover hands the term over when the configuration names a target, or the primary is retiring or not sync_eligible.
 // Writes go on meanwhile: the successor fences the primary just as in a failover.
 type Switchover struct {
 	requestedAt time.Time
+	target      ids.MemberID
+	// canceledAt holds when each member last ceased to be the target.
+	canceledAt map[ids.MemberID]time.Time
 }
 
 // ObserveConfiguration takes each epoch of the term.
 func (s *Switchover) ObserveConfiguration(now time.Time, configuration *topology.Configuration) {
+	if s.target != 0 && s.target != configuration.SwitchoverTarget {
+		if s.canceledAt == nil {
+			s.canceledAt = map[ids.MemberID]time.Time{}
+		}
+		s.canceledAt[s.target] = now
+	}
+	s.target = configuration.SwitchoverTarget
 	if configuration.SwitchoverTarget == 0 && !configuration.FindMember(configuration.Primary().Member).MustLeaveCommitSet() {
 		s.requestedAt = time.Time{}
 	} else if !s.IsPending() {
 		s.requestedAt = now
 	}
+}
+
+// WasCanceledLately reports whether a switchover to member has failed so recently that the primary should not request another.
+func (s *Switchover) WasCanceledLately(now time.Time, member ids.MemberID) bool {
+	return now.Sub(s.canceledAt[member]) < switchoverTimeout
 }
 
 // IsPending reports whether the primary should hand over.
@@ -35,7 +51,8 @@ func (s *Switchover) IsPending() bool { return !s.requestedAt.IsZero() }
 // FindChange returns the change that completes or cancels the switchover, if one is due.
 func (s *Switchover) FindChange(now time.Time, configuration *topology.Configuration, canLead func(topology.Process) bool) (topology.Change, bool) {
 	waited, target := now.Sub(s.requestedAt), configuration.SwitchoverTarget
-	if !s.IsPending() || waited < switchoverNotice {
+	isUrgent := target != 0 && configuration.AutomaticSwitchoverCount > 0 // Writes already wait for longer than a handshake.
+	if !s.IsPending() || waited < switchoverNotice && !isUrgent {
 		return topology.Change{}, false
 	}
 	for _, process := range configuration.CommitSet[1:] {

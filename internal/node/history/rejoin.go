@@ -74,6 +74,9 @@ func (r *Rejoin) deferTest(now time.Time, saved ids.Position, delay time.Duratio
 	r.testDelay, r.waitingSince, r.waitingPosition, r.blockedReason = delay, now, saved, reason
 }
 
+// SkipBackoff is for a standby that writes wait for. Its hold costs nothing while the log does not grow.
+func (r *Rejoin) SkipBackoff() { r.testDelay = min(r.testDelay, testBackoff.Min) }
+
 // CancelTest is for the end of the link.
 func (r *Rejoin) CancelTest() { r.test, r.hasPassed = nil, false }
 

@@ -153,7 +153,7 @@ func (n *Node) isHealthy(now time.Time) bool {
 func (p *primary) proposeChange(change topology.Change) *topology.Change {
 	view := p.node.view
 	change.Log, change.IfEpoch, change.Proposer = view.Log, view.Epoch, p.node.getProcess()
-	if _, err := topology.Apply(view, change); err != nil {
+	if _, err := topology.Apply(view, change); err != nil && !change.NeedsReport { // Only they have the report.
 		p.node.logger.Error("cannot propose a change", "kind", change.Kind, "error", err)
 		return nil
 	}

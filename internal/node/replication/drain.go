@@ -73,7 +73,7 @@ func (p *primary) findOwnDrainBlocker(now time.Time) wire.DrainBlocker {
 		return blocker
 	case !p.canWitnessesCommit(now):
 		return wire.DrainBlocker{Reason: ReasonNoWitnesses}
-	case p.checkReplication(now) != nil:
+	case p.checkReplication(now) != nil && !p.isBlockedWithoutSwap(now):
 		return wire.DrainBlocker{Reason: p.checkReplication(now).Message}
 	default:
 		return wire.DrainBlocker{}
@@ -118,7 +118,5 @@ func (p *primary) findSwapBlocker(now time.Time, consequence string) wire.DrainB
 
 // isCommitSetDraining tells a stop of the whole cluster from a rolling restart, in which a spare is about to return.
 func (p *primary) isCommitSetDraining() bool {
-	standbys := p.node.GetConfiguration().CommitSet[1:]
-	return p.node.isDraining && len(standbys) > 0 &&
-		!slices.ContainsFunc(standbys, func(process topology.Process) bool { return !p.findStandby(process.Member).ack.IsDraining })
+	return p.node.isDraining && p.isEverySyncStandby(func(s *standby) bool { return s.ack.IsDraining })
 }

@@ -146,6 +146,9 @@ func (p *primary) mayRejoin(now time.Time, s *standby) bool {
 	if s.ack.Echo > p.node.getStamp(s.dialedAt) { // Until a Ship is answered, it includes any pause during the dial.
 		roundTrip = max(1, s.roundTrip)
 	}
+	if !s.member.MustLeaveCommitSet() && p.isBlockedWithoutSwap(now) {
+		s.rejoin.SkipBackoff()
+	}
 	return s.rejoin.Advance(now, p.node.saved.Position, new(s.describeHistory()), roundTrip)
 }
 

@@ -10,6 +10,7 @@ import (
 func (p *primary) runMaintenance(now time.Time) {
 	p.copyStart = p.findCopyStart()
 	p.reviewLogKind()
+	p.observeFaults(now)
 	change, found := p.findMaintenanceChange(now)
 	p.hasMaintenanceChange = found
 	if found && p.proposal == nil {
@@ -32,9 +33,6 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 	if change, found := p.planner.FindChange(p.describeHistory(now)); found {
 		return p.addReleasedRanges(change), true
 	}
-	if change, found := p.findSwitchoverChange(now); found {
-		return change, true
-	}
 	for _, s := range p.standbys {
 		if s.attached && s.member.State == topology.StateNeedsResync {
 			if p.mayRejoin(now, s) {
@@ -45,7 +43,7 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 			return topology.Change{Kind: topology.KindFinishJoin, Name: s.member.Name, Reason: "it follows the end of the log"}, true
 		}
 	}
-	return topology.Change{}, false
+	return p.findSwitchoverChange(now) // Last, since the witnesses may hold it for long.
 }
 
 // hasCopiedLog does not wait for the term's start marker to be saved, because

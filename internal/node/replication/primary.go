@@ -27,6 +27,7 @@ type primary struct {
 	commitState
 	swapState
 	refusalState
+	faultState
 	planner *history.Planner
 	archive *archiver.Coordinator
 	// slowWriteStarts holds when the last two slow local writes began, newest first.

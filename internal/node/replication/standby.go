@@ -54,8 +54,10 @@ type standby struct {
 	sharedStallAt time.Time
 	// linkDelay is the latest round trip, without the standby's flush. roundTrip is its recent minimum.
 	linkDelay, roundTrip time.Duration
-	receiveRate          rateMeter
-	estimate             commitset.Member
+	// delayedAt is when linkDelay last exceeded roundTrip by minLinkDelay.
+	delayedAt   time.Time
+	receiveRate rateMeter
+	estimate    commitset.Member
 	logCheckState
 	historyState
 	// isFinishProposed is true if it may have become active in the next epoch.
@@ -200,6 +202,9 @@ func (s *standby) measureLinkDelay(arrivedAt time.Time, ack *wire.Ack) {
 	s.linkDelay = max(0, arrivedAt.Sub(s.node.getStampTime(ack.Echo))-ack.EchoDelay)
 	s.peakLinkDelay = max(s.peakLinkDelay, s.linkDelay)
 	s.roundTrip = min(s.linkDelay, s.roundTrip+s.roundTrip/64+time.Microsecond)
+	if s.linkDelay >= s.roundTrip+minLinkDelay {
+		s.delayedAt = arrivedAt
+	}
 }
 
 func (s *standby) setAwaited(now time.Time, isAwaited bool) {

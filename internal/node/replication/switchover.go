@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,42 +11,77 @@ import (
 // findSwitchoverChange returns the change that requests, completes or cancels a switchover, if one is due.
 func (p *primary) findSwitchoverChange(now time.Time) (topology.Change, bool) {
 	configuration := p.node.GetConfiguration()
-	target := p.findStandby(configuration.SwitchoverTarget)
-	if target != nil && target.ack.IsDraining {
-		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: target.member.Name + " is draining"}, true
-	}
-	if target == nil && p.node.isDraining {
-		if successor := p.chooseSuccessor(now); successor != nil {
-			return topology.Change{Kind: topology.KindOfferSwitchover, Name: successor.member.Name, Reason: p.node.self.Name + " is draining"}, true
+	switch target := p.findStandby(configuration.SwitchoverTarget); {
+	case target == nil:
+		if change, found := p.findOffer(now); found {
+			return change, true
 		}
+	case target.ack.IsDraining:
+		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: target.member.Name + " is draining"}, true
+	case p.hasLasted(now, p.cutOffSince) && !configuration.IsInCommitSet(target.member.ID) && !target.isResponsive(now):
+		reason := target.member.Name + " is not synchronous, and the primary cannot reach it"
+		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: reason}, true
 	}
-	return p.switchover.FindChange(now, configuration, func(process topology.Process) bool {
+	change, found := p.switchover.FindChange(now, configuration, func(process topology.Process) bool {
 		s := p.findStandby(process.Member)
 		stopsWrites := s.isFull() && p.refusal == nil
 		return s.isServing(now, process) && !s.ack.Impaired && !stopsWrites && p.checkReplication(now) == nil
 	})
+	if found || !p.isBlockedWithoutSwap(now) {
+		return change, found
+	}
+	// Writes wait anyway, and the fault may be this node's. The witnesses check what it cannot see.
+	change, found = p.switchover.FindChange(now, configuration, func(process topology.Process) bool {
+		s := p.findStandby(process.Member)
+		return process.Boot != "" && (!s.isResponsive(now) || s.isServing(now, process) && !s.ack.Impaired)
+	})
+	change.NeedsReport = true
+	return change, found
 }
 
-// chooseSuccessor returns the standby to which the primary would hand over of its own accord, or nil. That is a synchronous one,
-// so the commit set keeps its members and sites. Only a primary without any takes another, of its own site if it can.
+func (p *primary) findOffer(now time.Time) (topology.Change, bool) {
+	if !p.node.isDraining {
+		return p.findAutomaticOffer(now)
+	}
+	successor := p.chooseSuccessor(now)
+	if successor == nil {
+		return topology.Change{}, false
+	}
+	return topology.Change{Kind: topology.KindOfferSwitchover, Name: successor.member.Name, Reason: p.node.self.Name + " is draining"}, true
+}
+
+// chooseSuccessor returns the standby to which the primary would hand over of its own accord, or nil. It prefers its own
+// site, and then the order of succession. An asynchronous standby first enters the commit set, as for an operator's request.
 func (p *primary) chooseSuccessor(now time.Time) *standby {
 	configuration := p.node.GetConfiguration()
-	isFit := func(s *standby, process topology.Process) bool {
-		return s.member.CanEnterCommitSet() && s.isServing(now, process) && !s.ack.IsDraining && !s.ack.Impaired && !s.isFull()
+	var remote *standby
+	for _, member := range configuration.ListMembersInOrder()[1:] {
+		s := p.findStandby(member.ID)
+		mayEnter := p.refusal == nil && p.isCaughtUp(s) && !s.order.LacksSharedLog && !p.switchover.WasCanceledLately(now, member.ID)
+		isFit := member.CanEnterCommitSet() && s.isServing(now, s.process) && !s.ack.IsDraining && !s.ack.Impaired && !s.isFull()
+		switch isSynchronous := slices.Contains(configuration.CommitSet, s.process); {
+		case !isFit || !isSynchronous && !mayEnter:
+		case member.Site == p.node.member.Site:
+			return s
+		case isSynchronous || configuration.Policy.SyncStandbys == 0:
+			remote = cmp.Or(remote, s)
+		}
 	}
-	for _, process := range configuration.CommitSet[1:] {
-		if s := p.findStandby(process.Member); isFit(s, process) {
+	return cmp.Or(remote, p.chooseUnreachableSuccessor(now))
+}
+
+// chooseUnreachableSuccessor returns nil unless the primary is cut off. After a cancellation it takes the next in the commit set.
+func (p *primary) chooseUnreachableSuccessor(now time.Time) *standby {
+	if p.cutOffSince.IsZero() {
+		return nil
+	}
+	for _, process := range p.node.GetConfiguration().CommitSet[1:] {
+		s := p.findStandby(process.Member)
+		if process.Boot != "" && s.member.CanEnterCommitSet() && !s.ack.IsDraining && !p.switchover.WasCanceledLately(now, process.Member) {
 			return s
 		}
 	}
-	if configuration.Policy.SyncStandbys > 0 {
-		return nil
-	}
-	fit := slices.DeleteFunc(slices.Clone(p.standbys), func(s *standby) bool { return !isFit(s, s.process) || !p.isCaughtUp(s) })
-	if len(fit) == 0 {
-		return nil
-	}
-	return fit[max(0, slices.IndexFunc(fit, func(s *standby) bool { return s.member.Site == p.node.member.Site }))]
+	return nil
 }
 
 // isResponsive reports whether the standby still answers, however slow its disk is.

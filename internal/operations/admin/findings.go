@@ -98,9 +98,9 @@ func (l *findingList) diagnoseWrites(status *Status) {
 		l.add(SeverityCritical, "not_writable", "",
 			"writes wait for the primary %s to connect to its standbys, which takes a moment after a failover", status.Primary)
 	case isPrimaryIsolated(status):
-		l.add(SeverityCritical, "primary_isolated", "sudo systemctl restart epochlog-node@"+status.Primary,
-			"writes wait because the primary %s reaches too few of the running standbys; repair its network, or restart it on its host, "+
-				"so that a synchronous standby takes over without loss", status.Primary)
+		l.add(SeverityCritical, "primary_isolated", "epochlog switchover",
+			"writes wait because the primary %s reaches too few of the running standbys; repair its network, "+
+				"or let a synchronous standby take over without loss", status.Primary)
 	case countMissingSites(status, status.Configuration) > 0:
 		siteCount := max(1, countUsableSites(status, status.Configuration))
 		l.add(SeverityCritical, "sync_set_unmet", fmt.Sprintf("epochlog policy set sync_sites %d", siteCount),

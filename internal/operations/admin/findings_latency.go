@@ -136,7 +136,8 @@ func (l *findingList) diagnoseOutlier(status *Status, found *Bottleneck, outlier
 	case slow == nil || primary == nil:
 	case slow == primary:
 		l.add(SeverityWarning, "slow_primary", suggestSwitchover(status, outliers),
-			"%s %s; a slow primary is never replaced automatically", found.describeResource("the primary "+found.Name), effect)
+			"%s %s; a slow primary is never replaced unless automatic_switchover is on",
+			found.describeResource("the primary "+found.Name), effect)
 	case slow.Site != primary.Site && found.Resource == wire.ResourceLink: // Another finding covers a remote standby's distance.
 	case isOutlier(outliers, primary.Name):
 		l.add(SeverityWarning, "slow_standby", suggestSwitchover(status, outliers),

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -86,11 +87,22 @@ func findSwitchoverObstacle(status *Status, next *topology.View) string {
 	if target == nil {
 		return ""
 	}
-	if found := status.FindMember(target.Name); found != nil && found.Drain != nil {
+	switch found := status.FindMember(target.Name); {
+	case found == nil:
+		return ""
+	case found.Drain != nil:
 		return fmt.Sprintf("the switchover target %s is draining; restart it, or run 'epochlog drain %[1]s --cancel'", target.Name)
-	}
-	if found := status.FindMember(target.Name); found != nil && !isAvailable(status, found) {
+	case isAvailable(status, found):
+		return ""
+	case found.node == nil || status.Writable:
 		return fmt.Sprintf("the switchover target %s is not available (%s)", target.Name, found.Detail)
+	case !next.IsInCommitSet(target.ID):
+		return fmt.Sprintf("the switchover target %s is not synchronous, and the primary cannot reach it, so it may lack saved records; "+
+			"name a synchronous standby", target.Name)
+	case !slices.Contains(next.CommitSet, found.node.Report.Process):
+		return fmt.Sprintf("the switchover target %s has restarted, and the primary has not reached it since, "+
+			"so it may lack saved records; name another synchronous standby", target.Name)
+	default: // The witnesses complete it.
+		return ""
 	}
-	return ""
 }

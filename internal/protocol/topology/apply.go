@@ -66,8 +66,7 @@ var logRules = map[Kind]rule[Configuration]{
 	KindRecordLoss:          {OriginPrimary, recordLoss},
 	KindRecordRestoration:   {OriginPrimary, recordRestoration},
 	KindSetBaseline:         {OriginPrimary, setBaseline},
-	KindOfferSwitchover:     {OriginPrimary, requestSwitchover},
-	KindSwitchover:          {OriginPrimary, appointSuccessor},
+	KindSwitchover:          {OriginPrimary, completeSwitchover},
 	KindCancelSwitchover:    {OriginPrimary, cancelSwitchover},
 
 	KindSettleArchiveRelease: {OriginPrimary, settleArchiveRelease},
@@ -97,7 +96,8 @@ var viewRules = map[Kind]rule[View]{
 	KindTrustDisks:    {OriginOperator, appointBestLog},
 	KindAllowDataLoss: {OriginOperator, appointBestLog},
 
-	KindDropHold: {OriginPrimary, dropHold},
+	KindOfferSwitchover: {OriginPrimary, offerSwitchover},
+	KindDropHold:        {OriginPrimary, dropHold},
 
 	KindFinalizeUpgrade: {OriginOperator, finalizeUpgrade},
 	KindActivateVersion: {OriginWitness, activateVersion},

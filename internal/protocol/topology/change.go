@@ -100,7 +100,7 @@ const (
 	KindRecordRestoration Kind = "record_restoration"
 	// KindSetBaseline makes every window owed all log that it covers, other than Absent and the absent log of Windows.
 	KindSetBaseline Kind = "set_baseline"
-	// KindOfferSwitchover is KindRequestSwitchover of the primary's own accord.
+	// KindOfferSwitchover is KindRequestSwitchover of the primary's own accord: for a drain, or for the fault in Value.
 	KindOfferSwitchover Kind = "offer_switchover"
 	// KindSwitchover starts a new term under Successor.
 	KindSwitchover Kind = "switchover"
@@ -208,6 +208,11 @@ type Change struct {
 
 	Version version.Cluster `json:"cluster_version,omitempty"`
 	Skipped []string        `json:"skipped,omitempty"`
+
+	// NeedsReport makes a KindSwitchover depend on the successor's report in Evidence, which the witnesses' leader collects.
+	NeedsReport bool `json:"needs_report,omitempty"`
+	// AutomaticCount, in a KindOfferSwitchover for a fault, is the next Configuration.AutomaticSwitchoverCount.
+	AutomaticCount int `json:"automatic_count,omitempty"`
 
 	// IsMerged is Archive.IsSuspectedMerged.
 	IsMerged bool `json:"merged,omitempty"`

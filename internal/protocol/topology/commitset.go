@@ -100,7 +100,7 @@ func requestSwitchover(c *Configuration, change Change) error {
 	case !target.CanEnterCommitSet():
 		return Refuse("%s cannot become primary: it must be active, sync_eligible and not retiring", target.Name)
 	}
-	c.SwitchoverTarget = target.ID
+	c.SwitchoverTarget, c.AutomaticSwitchoverCount = target.ID, 0
 	return nil
 }
 

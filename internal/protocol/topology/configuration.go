@@ -44,9 +44,11 @@ type Configuration struct {
 	Losses []Loss `json:"losses,omitempty"`
 	// Baseline says which log is lost if no holder has it. Its slices are never modified.
 	Baseline Baseline `json:"baseline,omitzero"`
-	// SwitchoverTarget is the member to which an operator asked the primary to
+	// SwitchoverTarget is the member to which the primary is to
 	// hand over. Any new term clears it.
 	SwitchoverTarget ids.MemberID `json:"switchover_target,omitempty"`
+	// AutomaticSwitchoverCount counts the latest requests in a row that primaries made for their own faults. It sets their backoff.
+	AutomaticSwitchoverCount int `json:"automatic_switchover_count,omitempty"`
 	// ForcedEnd is the end of the log that the witnesses chose, below which the appointee does not start this term.
 	// It has a position only if the appointee must first cut its damaged log there. Any other override sets only the offset.
 	ForcedEnd ids.Point `json:"forced_end,omitzero"`

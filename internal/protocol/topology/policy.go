@@ -34,6 +34,10 @@ type Policy struct {
 	// ForbidsAutomaticRelay is the negation of the key automatic_relay. It is for
 	// networks in which the standbys of a site cannot reach each other.
 	ForbidsAutomaticRelay bool `json:"forbids_automatic_relay,omitempty"`
+	// AutomaticSwitchover lets a primary hand over by itself when its disk is slow, its link is lossy, or it reaches no
+	// synchronous standby. Writes then recover in seconds. It is off because the role otherwise moves only by a vote or at an
+	// operator's request. Turn it on where nobody is on call. See journal/automatic-switchover.md.
+	AutomaticSwitchover bool `json:"automatic_switchover,omitempty"`
 }
 
 // HistoryWindow says how much saved log to keep. Exactly one field is set.

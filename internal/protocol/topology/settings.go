@@ -20,7 +20,7 @@ var PolicyKeys = []string{
 	"sync_standbys", "sync_sites", "sync_timeout", failureTimeoutKey, "history_bytes", "history_age",
 	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay",
 	"archive_url", "archive_interval", "archive_age", "archive_on_full", "archive_key", "recovery_window",
-	"automatic_relay", "max_write_rate", "max_bytes",
+	"automatic_relay", "max_write_rate", "max_bytes", "automatic_switchover",
 }
 
 // Validate checks that every setting is within its range.
@@ -187,6 +187,8 @@ func (p *Policy) setValue(key, value string) (err error) {
 		p.WANCompression, err = parseSwitch(value)
 	case "site_relay":
 		p.SiteRelay, err = parseSwitch(value)
+	case "automatic_switchover":
+		p.AutomaticSwitchover, err = parseSwitch(value)
 	case "automatic_relay":
 		var isOn bool
 		isOn, err = parseSwitch(value)
@@ -224,6 +226,8 @@ func (c *View) FormatPolicyValue(key string) string {
 		"wan_compression":  strconv.FormatBool(p.WANCompression),
 		"site_relay":       strconv.FormatBool(p.SiteRelay),
 		"automatic_relay":  strconv.FormatBool(!p.ForbidsAutomaticRelay),
+
+		"automatic_switchover": strconv.FormatBool(p.AutomaticSwitchover),
 	}
 	p.Archive.addValues(values)
 	switch {
