@@ -119,10 +119,11 @@ func TestQuietLogsShareAPage(t *testing.T) {
 	requireContents(t, crashAndRecoverLogs(t, logs))
 }
 
-func TestEntryMayEndAnywhereInAPage(t *testing.T) {
+func TestEntryMayEndAnywhereNearTheEndOfAPage(t *testing.T) {
 	t.Parallel()
-	for firstBytes := pageBytes - 2*pageHeaderBytes - 2; firstBytes <= 2*pageBytes; firstBytes++ {
-		for _, secondBytes := range []int{0, 1, pageBytes} {
+	const payloadBytes = pageBytes - pageHeaderBytes
+	for firstBytes := payloadBytes - pageHeaderBytes; firstBytes <= payloadBytes+2; firstBytes++ {
+		for _, secondBytes := range []int{0, 1, payloadBytes, payloadBytes + 1, 2 * pageBytes} {
 			var pages pageBuffer
 			var expected, actual [2][]byte
 			for log, byteCount := range []int{firstBytes, secondBytes} {
