@@ -113,3 +113,7 @@ A trace of one standby shows the device as one queue: each write and sync waits 
 store its partial block in the [doublewrite file](torn-writes.md). An unsafe build without that step gave 790 and 929 against 610 and 755. Two safe ways were not built, since each
 changes a stored format: padding large batches to a block, which costs 1.5% at 128 KiB, and a second slot that takes the new partial block during the flush.
 Several flushes in flight and sending before sealing were not built either. They shorten waits, and add requests to a device that is already full.
+
+A third way needs no new format, and was built but not kept. A bulk flush wrote only whole blocks, and left the last batch to the next flush, which then overwrote no durable byte.
+The checksums and the flush mark ran beside the pieces. It passed the crash tests, but was timed only on a guest at a load average of 48, where no gain showed.
+`batched` gave 586, 601 and 445 thousand records/s without it, 544, 464 and 629 with it, and 535, 348 and 459 in an unsafe build that also left out the mark. It deserves a run on an idle machine.
