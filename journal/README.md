@@ -526,6 +526,8 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A window that grew while members were cut off was followed by a recorded loss](bugs/bug-window-grows-while-members-are-cut-off.md)
 - [The fence accepted an exception that the operator had withdrawn](bugs/bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bugs/bug-witness-exits-with-zero.md)
+- [A new site cost each log its spare while another site was down](bugs/bug-new-site-removes-spare.md)
+- [Counts that named a removed site drew false warnings](bugs/bug-removed-site-false-weakness.md)
 - [A zero-padded offset was read as octal](bugs/bug-zero-padded-offset.md)
 - [A member without a report left before the other copies were verified](bugs/bug-unreported-member-leaves-unverified.md)
 - [The simulator expected the loss of log that no window was owed](bugs/bug-simulator-expects-unreported-loss.md)

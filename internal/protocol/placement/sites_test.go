@@ -75,3 +75,60 @@ func TestPlacementThatCannotMeetSyncSitesIsRefused(t *testing.T) {
 	}
 	require.NoError(t, m.tryCreateLog("main=2,east=2,west=1", "", twoSyncSites))
 }
+
+// newModelWithLostSite returns logs with sync_sites = 2, none of which has its primary in the unreachable site west.
+func newModelWithLostSite(t *testing.T, replicas string) *model {
+	m := newModel(t, "main=2,east=2,west=2")
+	for range 12 {
+		m.requireNoError(m.tryCreateLog(replicas, "main", twoSyncSites))
+	}
+	m.runSteps()
+	delete(m.hosts, "west-1")
+	delete(m.hosts, "west-2")
+	return m
+}
+
+// countUsableReplicas returns one count for each log.
+func countUsableReplicas(m *model) (counts []int) {
+	planner := m.newPlanner()
+	isUnusable := func(member *topology.Member) bool { return !planner.isUsable(member) }
+	for _, log := range m.logs {
+		counts = append(counts, len(slices.DeleteFunc(log.ListMembersInOrder(), isUnusable)))
+	}
+	return counts
+}
+
+func TestNewSiteCostsNoSpareWhileAnotherSiteIsUnreachable(t *testing.T) {
+	m := newModelWithLostSite(t, "auto")
+	expectedCounts := countUsableReplicas(m)
+	require.Equal(t, "most reachable replicas of a log", slices.Max(expectedCounts), 4)
+	m.addNode("north-1")
+	m.runSteps()
+	require.Equal(t, "reachable replicas of each log", countUsableReplicas(m), expectedCounts)
+	m.startNode("west-1")
+	m.startNode("west-2")
+	m.runSteps()
+	m.requireSettled()
+	for _, log := range m.logs {
+		require.Equal(t, "replicas after the return", formatSites(log), "east=1,main=1,north=1,west=1")
+	}
+}
+
+func TestCountsThatNameARemovedSiteAreWeakOnlyIfNoOtherSiteReplacesIt(t *testing.T) {
+	m := newModelWithLostSite(t, "main=2,east=1,west=2")
+	m.addNode("north-1")
+	m.addNode("north-2")
+	m.removeNode("west-1")
+	m.removeNode("west-2")
+	m.runSteps()
+	m.requireSettled()
+	view := topology.NewView(&m.defaultView.Cluster, m.logs[0])
+	require.Equal(t, "count of replicas by site", listSiteCounts(m.logs[0]), []int{2, 2, 1})
+	require.Equal(t, "weaknesses", FindWeakness(view)+FindSiteWeakness(view), "")
+
+	m.removeNode("north-1")
+	m.removeNode("north-2")
+	if FindSiteWeakness(topology.NewView(&m.defaultView.Cluster, m.logs[0])) == "" {
+		t.Error("FindSiteWeakness reports nothing, although only two sites remain")
+	}
+}

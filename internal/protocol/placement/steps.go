@@ -315,7 +315,7 @@ func (l *logPlanner) removeSurplus() bool {
 		usableCount += countFalse(!l.isUsable(&l.view.Members[index]))
 	}
 	return slices.ContainsFunc(l.surplus, func(member *topology.Member) bool {
-		pending := l.findPendingSuccessor(member)
+		pending, unreachable := l.findPendingSuccessor(member), l.findSubstitutedMember(member)
 		isOtherUsable := func(other *topology.Member) bool { return other != member && l.isUsable(other) }
 		switch {
 		case member.Retiring:
@@ -329,6 +329,8 @@ func (l *logPlanner) removeSurplus() bool {
 		case l.isUsable(member) && !l.view.CanFillCommitSet(isOtherUsable):
 			l.recordWait(true, "without %s, the reachable sync_eligible replicas would span fewer sites than sync_sites = %d; "+
 				"add or start a standby in another site, or lower sync_sites", member.Name, l.view.Policy.SyncSites)
+		case unreachable != nil:
+			l.recordWait(true, "%s stays as the last spare while %s is unreachable; start or remove %[2]s", member.Name, unreachable.Name)
 		case member.ID == l.view.Primary().Member && l.view.SwitchoverTarget != 0:
 			l.recordWait(false, "the switchover to %s", l.view.FindMember(l.view.SwitchoverTarget).Name)
 		default:
@@ -336,6 +338,26 @@ func (l *logPlanner) removeSurplus() bool {
 		}
 		return false
 	})
+}
+
+// findSubstitutedMember returns an unreachable member that the placement counts, if only surplus gives the commit set
+// a spare in its absence. Otherwise it returns nil.
+func (l *logPlanner) findSubstitutedMember(surplus *topology.Member) (unreachable *topology.Member) {
+	isLasting := func(member *topology.Member) bool {
+		return l.isUsable(member) && !l.isLeaving(member) && !isReplaced(&l.view.Configuration, member.Name)
+	}
+	lastingCount := 0
+	for _, member := range l.view.ListMembersInOrder() {
+		if isLasting(member) {
+			lastingCount++
+		} else if !member.MustLeaveCommitSet() && !l.hosts.isReachable(member.Name) && !slices.Contains(l.surplus, member) {
+			unreachable = member
+		}
+	}
+	if !isLasting(surplus) || lastingCount > l.view.Policy.SyncStandbys+2 {
+		return nil
+	}
+	return unreachable
 }
 
 // findPendingSuccessor returns a member that stays and has yet to become active before leaving may go, or nil.

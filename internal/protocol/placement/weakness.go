@@ -6,11 +6,23 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
+// countAllowedReplicas returns the most sync_eligible replicas that the log can get in each site.
+// With sync_sites above 1, selectNodesAcrossSites uses any site once an operator's counts can no longer be met.
+func countAllowedReplicas(view *topology.View) map[string]int {
+	request, sites := view.GetPlacement(), view.CountNodesBySite()
+	for site, count := range request.Replicas {
+		if view.Policy.SyncSites > 1 && count > sites[site].NodeCount {
+			return topology.Placement{}.CountEligibleBySite(sites)
+		}
+	}
+	return request.CountEligibleBySite(sites)
+}
+
 // FindWeakness returns why the log's placement, once it is met, cannot go on after the loss of one node. It returns "" if it can.
 func FindWeakness(view *topology.View) string {
 	request, syncStandbys, eligibleCount := view.GetPlacement(), view.Policy.SyncStandbys, 0
-	for site, capacity := range view.CountNodesBySite() {
-		eligibleCount += request.CountEligibleReplicas(site, capacity)
+	for _, count := range countAllowedReplicas(view) {
+		eligibleCount += count
 	}
 	switch {
 	case syncStandbys == 0:
@@ -29,7 +41,7 @@ func FindSiteWeakness(view *topology.View) string {
 	if policy.SyncSites <= 1 {
 		return ""
 	}
-	site := policy.FindIndispensableSite(request.CountEligibleBySite(view.CountNodesBySite()))
+	site := policy.FindIndispensableSite(countAllowedReplicas(view))
 	if site == "" {
 		return ""
 	}
