@@ -70,3 +70,18 @@ The figure is the longest wait of any log.
 With 60 logs those cores were saturated: a write waited up to 321 ms with no fault, 2,944 ms after a freeze and 735 ms during a return.
 
 On `birchmoor`, whose nearest site is 10 ms away, p99 went from 8.4 to 17.0 ms, and from 7.5 to 17.9 ms. A third pair, while the host was overloaded, had 127 and 273 ms.
+
+## Checked by an independent model tester
+
+Ten logs and a PostgreSQL database ran on `estate`, on four cores of a host with a load average above 100. Sites were frozen, cut off, killed, wiped, and replaced with their witnesses.
+Drains, switchovers, a rebalance, slow links and the loss of a second site came on top. None of 65,960 acknowledged appends was lost or repeated, and the restore had every commit.
+
+| Longest wait | Site frozen | Site cut off | Site killed | Return after the cut |
+|---|---|---|---|---|
+| Append | 2.3 s | 2.5 s | 0.44 s | 0.40 s |
+| `COMMIT` | 2.2 s | 2.5 s | 0.43 s | 0.23 s |
+| Following reader | 2.6 s | 3.9 s | 0.47 s | 0.43 s |
+
+Every primary was in the site that was cut off. Its return exceeded 200 ms again; the host's load may or may not explain that.
+The tester found [a lost spare](bugs/bug-new-site-removes-spare.md) and [false warnings](bugs/bug-removed-site-false-weakness.md).
+The simulator's `checkMembers` had allowed the extra member for any switchover with `sync_standbys = 1`. It now does only for a target in the primary's site.

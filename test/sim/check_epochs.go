@@ -160,7 +160,8 @@ func (s *logSimulation) checkMembers(previous, next *topology.View, change topol
 		}
 	}
 	addsOnlyTarget := len(next.CommitSet) == next.Policy.SyncStandbys+2 && next.Policy.SyncStandbys < next.Policy.GetSyncSites() &&
-		next.CommitSet[1].Member == next.SwitchoverTarget
+		next.CommitSet[1].Member == next.SwitchoverTarget &&
+		(next.Policy.SyncStandbys == 0 || s.getMemberHost(next.SwitchoverTarget).site == s.getMemberHost(next.Primary().Member).site)
 	if count := len(next.CommitSet); count != len(previous.CommitSet) && count != next.Policy.SyncStandbys+1 && !addsOnlyTarget {
 		s.fail(checkInvariant, "%s resizes the commit set to %d, and sync_standbys is %d", change.Kind, count, next.Policy.SyncStandbys)
 	}
