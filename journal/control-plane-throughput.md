@@ -48,6 +48,8 @@ Three alternating runs each. The later build also dials a dead peer once for all
 - In a cold start, 6 to 7 s pass before the nodes listen, since they recover all logs first. The 6,000 changes then take 3.3 s.
 - The witnesses commit the 3,000 creations in 3 s. Each node creates about 105 replicas a second, with all twelve on one file system.
 - After a kill, the 500 swaps are committed by 200 ms and the appointments by 300 ms. The new primaries need about 150 ms to propose their swaps, and 100 ms more to learn the result.
+- The replacement took 36 s, and 939 of the 1,200 active logs waited over 200 ms, so the switchovers are not the cause. That has not been traced. On shared cores it made 180 changes a second,
+  with no burst, and the nodes' profiles were those of the load. The rate of moves (`getMaxStepsPerTick`) and the shared disk are the next things to vary.
 
 **10,000 logs** ran once on 16 shared cores, at a load average of 120. Creation took 37 s and 31 s of CPU time on each node, against 12 s and 13 s for 3,000.
 A cold start took 58 s and 48 s of CPU time, against 13 s and 11 s, so it grew by a factor of 4.3 for 3.3 times the logs. `status` took 1.5 s, and a node had 315 MB. One more log was refused in 61 ms.
