@@ -26,6 +26,7 @@ has the current figures.
 | [overload](overload.md) | How is overload bounded in time, and who is refused? |
 | [disk-shares](disk-shares.md) | Which log stops, and which hold is dropped, when a disk that several logs share fills? |
 | [many-logs-commands](many-logs-commands.md) | How does a command or an HTTP request reach one log of many, and never the wrong one? |
+| [site-recovery](site-recovery.md) | How are thousands of logs overridden by one plan, and how is the loss of a site predicted? |
 | [sync-sites](sync-sites.md) | How does a log survive the loss of a site, and why did writes take twice the timeout to resume? |
 | [placement](placement.md) | Which nodes get a log, and how does a move survive a new leader and keep the last copies? |
 | [commit-path](commit-path.md) | What did one polling committer, a journal and reserved cores each gain, and what is left? |

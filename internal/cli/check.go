@@ -30,18 +30,26 @@ func newCheckCommand() *cobra.Command {
 placement, expiring certificates, filling disks and an outdated context file.
 It covers every log, unless --log or EPOCHLOG_LOG selects some.
 
+With --assume-lost, it says instead what would become of each log if that site were
+lost now: OK if all would continue, a warning if one would need an operator, and
+critical if one could take no writes.
+
 Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
 		Args: cobra.NoArgs,
 	}
 	timeout := addReplyTimeoutFlag(command)
 	command.Flags().Var(&maxLag, "max-lag", "warn of an async standby that lags by more than this; 0 never warns")
 	command.Flags().Var(&certificateWarning, "certificate-warning", "warn of a certificate that expires within this time")
+	lostSite := command.Flags().String("assume-lost", "", "predict what the loss of this `site` would do to each log")
 	var backups backupChecker
 	backups.addFlags(command.Flags())
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *timeout <= 0 || backups.timeout <= 0 {
 			return newUsageError("--timeout and --backup-timeout must be positive")
+		}
+		if command.Flags().Changed("assume-lost") {
+			return runSiteLossCheck(command, time.Duration(*timeout), *lostSite)
 		}
 		options := admin.CheckOptions{MaxLag: time.Duration(maxLag), CertificateWarning: time.Duration(certificateWarning)}
 		options.CheckBackups = func(view *topology.View, reviewed *wire.BackupStatus) []admin.Finding {

@@ -17,6 +17,7 @@ import (
 func newFailoverCommand() *cobra.Command {
 	var trustDisks, allowDataLoss bool
 	var change topology.Change
+	var planPath string
 	command := &cobra.Command{
 		Use:   "failover --trust-disks | --allow-data-loss",
 		Short: "Override or pause automatic failover",
@@ -35,13 +36,19 @@ returns, it quarantines them.
 An override appoints the primary of one log. That of the log 'default' also recovers
 witnesses that have lost epochs, for all logs at once.
 
+With a pattern, such as --log '*' after the loss of a site, there is one plan for all
+logs that cannot fail over by themselves. It says what each may lose, lowers
+sync_standbys where too few replicas remain, and ends with writes accepted.
+
 --yes accepts whichever log is the best at that moment. To accept only what a dry
-run showed, also pass its new primary and end offset as --appointee and --min-offset.`,
+run showed, also pass its new primary and end offset as --appointee and --min-offset,
+or with a pattern, its JSON output as --plan.`,
 	}
 	command.Flags().BoolVar(&trustDisks, "trust-disks", false, "appoint the best log among the commit set members that are reachable")
 	command.Flags().BoolVar(&allowDataLoss, "allow-data-loss", false, "appoint the best log among all reachable data nodes")
 	command.Flags().StringVar(&change.Name, "appointee", "", "refuse unless the node with this `name` has the best log; if empty, appoint nobody")
 	command.Flags().Uint64Var((*uint64)(&change.Offset), "min-offset", 0, "refuse if the log of --appointee ends before this `offset`")
+	command.Flags().StringVar(&planPath, "plan", "", "with a pattern, commit only the plan in this `file`, the output of --dry-run --json")
 	command.Args = cobra.MatchAll(cobra.NoArgs, func(*cobra.Command, []string) error {
 		if change.Name != "" || change.Offset != 0 {
 			if err := topology.ValidateName("--appointee", change.Name); err != nil {
@@ -54,12 +61,18 @@ run showed, also pass its new primary and end offset as --appointee and --min-of
 		return nil
 	})
 	flags := addChangeFlags(command)
-	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+	command.RunE = runWithClusterClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 		if change.Kind = topology.KindTrustDisks; allowDataLoss {
 			change.Kind = topology.KindAllowDataLoss
 		}
+		if isLogPattern(getLogName(command)) {
+			return runRecovery(command, client, flags, change.Kind, planPath)
+		}
+		if command.Flags().Changed("plan") {
+			return newUsageError("--plan needs a pattern as --log; for one log, pass --appointee and --min-offset")
+		}
 		flags.forbidsAppointment = command.Flags().Changed("appointee") && change.Name == ""
-		return runOverride(command, client, flags, change)
+		return runOverride(command, client.ForLog(getLogName(command)), flags, change)
 	})
 	command.AddCommand(newFailoverPauseCommand(), newFailoverResumeCommand())
 	return command

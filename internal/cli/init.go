@@ -60,7 +60,7 @@ Records that were saved after the archive's end are lost, and their offsets are 
 			report.Cluster, report.Bundles = cluster.Genesis.ClusterID, cluster.Bundles
 			report.Context = cluster.Bundles[len(cluster.Bundles)-1].Path
 			findings := slices.Concat(admin.CheckWitnessPlacement(cluster.Genesis), admin.CheckCopyCount(cluster.Genesis),
-				admin.CheckSiteLoss(cluster.Genesis))
+				admin.CheckSiteLoss(cluster.Genesis), admin.CheckSiteRecovery(cluster.Genesis))
 			if vfs.IsMemoryBacked(directory) {
 				findings = append(findings, admin.Finding{Message: directory + " is in memory, so a reboot erases the certificate " +
 					"authority and every data directory that stays in it; move it to a disk"})

@@ -23,7 +23,7 @@ const (
 // patternCommands act on every log that --log matches.
 var patternCommands = []string{
 	"check", "verify", "switchover", "policy show", "policy set", "log list", "access grant", "access revoke", "access list",
-	"postgres backup create",
+	"postgres backup create", "failover",
 }
 
 func getCommandName(command *cobra.Command) string {

@@ -107,7 +107,7 @@ func TestSampleTopology(t *testing.T) {
 	sample, err := LoadTopology(path)
 	requireEqual(t, nil, err, nil)
 	requireEqual(t, sample.Policy, nil, topology.NewPolicy(topology.HistoryWindow{Bytes: 500 * units.GiB}))
-	requireEqual(t, sample.Nodes[4], nil, Node{
+	requireEqual(t, sample.Nodes[6], nil, Node{
 		Name: "west-1", Site: "west", Address: "10.3.0.11:7400", AsyncOnly: true, History: &topology.HistoryWindow{Age: 30 * units.Day},
 	})
 	requireEqual(t, sample.Links[1], nil, Link{Sites: [2]string{"main", "west"}, RoundTrip: 40 * time.Millisecond})

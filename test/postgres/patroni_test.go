@@ -18,6 +18,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/lab/testenv"
@@ -76,6 +77,7 @@ type patroniMember struct {
 type patroniRun struct {
 	*fixture
 	patroniPath  string
+	etcdAddress  string
 	members      []*patroniMember
 	transactions *load
 }
@@ -88,7 +90,7 @@ func TestPostgresUnderPatroni(t *testing.T) {
 		t.Skip("waits for Patroni's leader lock to expire")
 	}
 	t.Parallel()
-	r := startPatroniRun(t, 2+min(*patroniRoundCount, 1))
+	r := startPatroniRun(t, 2+min(*patroniRoundCount, 1), newLocalTopology())
 	faults := []struct {
 		name   string
 		inject func(leader *patroniMember) (repair func())
@@ -128,9 +130,9 @@ func TestPostgresUnderPatroni(t *testing.T) {
 	restored.awaitCondition(balancesAgree)
 }
 
-func startPatroniRun(t *testing.T, memberCount int) *patroniRun {
+func startPatroniRun(t *testing.T, memberCount int, topology *config.Topology) *patroniRun {
 	patroniPath, etcdPath := testenv.FindProgram(t, "patroni"), testenv.FindProgram(t, "etcd")
-	r := &patroniRun{fixture: newFixture(t, newLocalTopology()), patroniPath: patroniPath, transactions: &load{t: t}}
+	r := &patroniRun{fixture: newFixture(t, topology), patroniPath: patroniPath, transactions: &load{t: t}}
 	r.issueBundle("writer", "fence")
 	r.cluster.MustRun("", "postgres", "wrap", "--bin-dir", r.binaryDirectory, r.getPath("bin"))
 	ports := portset.New()
@@ -145,6 +147,8 @@ func startPatroniRun(t *testing.T, memberCount int) *patroniRun {
 	startProcess(t, r.newProgram(etcdPath, "--unsafe-no-fsync", "--data-dir", "etcd", "--listen-client-urls", "http://"+etcdAddress, "--advertise-client-urls", "http://"+etcdAddress,
 		"--listen-peer-urls", etcdPeer, "--initial-advertise-peer-urls", etcdPeer, "--initial-cluster", "default="+etcdPeer), syscall.SIGKILL).
 		awaitOutput("set the initial cluster version") // Patroni exits if it starts sooner.
+
+	r.etcdAddress = etcdAddress
 
 	var hosts []string
 	for index := range memberCount {

@@ -77,6 +77,7 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 // checkLog adds the risks that concern one log, and not the cluster.
 func (l *findingList) checkLog(status *Status, maxLag time.Duration) {
 	l.checkPlacement(status.Configuration)
+	*l = append(*l, CheckSiteRecovery(status.Configuration)...)
 	for index := range status.Members {
 		member := &status.Members[index]
 		l.checkFiles(member)

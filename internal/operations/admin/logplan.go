@@ -140,7 +140,7 @@ func (p planner) describeOverrideScope(logs []*topology.View) {
 	}
 	if len(names) > 0 {
 		p.addNote("the primary of %s is unreachable too; each that cannot fail over needs its own override, "+
-			"as in 'epochlog failover --log %s --%s'",
+			"as in 'epochlog failover --log %s --%s', or pass the pattern '*' for all of them",
 			describeLogs(names), slices.Min(names), strings.ReplaceAll(string(p.change.Kind), "_", "-"))
 	}
 }

@@ -348,5 +348,9 @@ func (p planner) describeOverride() {
 	if countSpareMembers(p.status, p.next) < 0 {
 		p.addNote("writes resume once %d sync-eligible members are available; now: %s",
 			p.next.Policy.SyncStandbys+1, formatNames(listUsableMembers(p.status, p.next)))
+		p.addNote("with the pattern '*' as --log, this command also lowers sync_standbys to what they can meet")
+	}
+	if countMissingSites(p.status, p.next) > 0 {
+		p.addNote("sync_sites stays %d, so writes wait until standbys run in that many sites, or until you lower it", p.next.Policy.SyncSites)
 	}
 }

@@ -118,7 +118,7 @@ func TestFailedInitLeavesNothing(t *testing.T) {
 
 func TestAddProcessKeepsSettingsAndData(t *testing.T) {
 	_, issuer := initSample(t)
-	node := config.Node{Name: "east-2", Site: "east", Address: "10.2.0.12:7400", CacheBytes: 1 << 20}
+	node := config.Node{Name: "east-4", Site: "east", Address: "10.2.0.14:7400", CacheBytes: 1 << 20}
 	bundle, err := issuer.AddProcess(pki.RoleNode, node, issuer.context.Witnesses)
 	require.NoError(t, err)
 	require.NoError(t, writeFile(filepath.Join(bundle.Directory, "data/segment"), []byte("log")))
@@ -127,7 +127,7 @@ func TestAddProcessKeepsSettingsAndData(t *testing.T) {
 	if repeated, err := issuer.AddProcess(pki.RoleNode, node, issuer.context.Witnesses); err != nil || repeated != bundle {
 		t.Fatalf("repeating gave %+v, %v; expected %+v", repeated, err, bundle)
 	}
-	_, err = issuer.AddProcess(pki.RoleNode, config.Node{Name: "east-2", Site: "west", Address: "new.example.org:7400"}, issuer.context.Witnesses[:3])
+	_, err = issuer.AddProcess(pki.RoleNode, config.Node{Name: "east-4", Site: "west", Address: "new.example.org:7400"}, issuer.context.Witnesses[:3])
 	require.NoError(t, err)
 	process, identity := loadBundle(t, bundle.Directory)
 	if identity.Serial == bundle.Serial {
@@ -213,4 +213,20 @@ func TestInstallNeverOverwritesData(t *testing.T) {
 	_, otherIssuer := initSample(t)
 	_, err = Install(otherIssuer.GetBundleDirectory("witness-1"), state, owner)
 	require.ErrorContains(t, err, "move that directory away")
+}
+
+func TestSampleKeepsItsPolicyAfterTheLossOfAnySite(t *testing.T) {
+	cluster, err := Init(loadSample(t), filepath.Join(t.TempDir(), "cluster"))
+	require.NoError(t, err)
+	for index := range cluster.Genesis.CommitSet {
+		cluster.Genesis.CommitSet[index].Boot = "running"
+	}
+	for site, expected := range map[string]topology.SiteLossOutcome{
+		"main": topology.OutcomeNeedsOverride, "east": topology.OutcomeContinues, "west": topology.OutcomeContinues,
+	} {
+		prediction := cluster.Genesis.PredictSiteLoss(site, func(string) bool { return true }, false)
+		if prediction.Outcome != expected || prediction.SyncStandbys != nil {
+			t.Errorf("without %s, the prediction is %+v, expected %s with the same policy", site, prediction, expected)
+		}
+	}
 }

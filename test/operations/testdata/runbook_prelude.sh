@@ -34,4 +34,4 @@ sleep() { command sleep 0.1; }
 # refute fails if its command succeeds. Under set -e, "!" would not.
 refute() { if "$@"; then return 1; fi; }
 
-wait_for_status() { until epochlog status | grep -Eq -e "$1"; do sleep 0.1; done; }
+wait_for_status() { until epochlog status "${@:2}" | grep -Eq -e "$1"; do sleep 0.1; done; }

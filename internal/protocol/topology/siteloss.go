@@ -1,0 +1,84 @@
+package topology
+
+import "slices"
+
+// SiteLossOutcome is what the loss of a site does to one log.
+type SiteLossOutcome string
+
+// The outcomes, from the best to the worst.
+const (
+	// OutcomeContinues means that writes go on or resume without an operator, and that nothing is lost.
+	OutcomeContinues SiteLossOutcome = "continues"
+	// OutcomeNeedsOperator means that nothing is lost, but that writes wait for a lower policy or the end of a pause.
+	OutcomeNeedsOperator SiteLossOutcome = "needs_operator"
+	// OutcomeNeedsOverride means that only KindAllowDataLoss can appoint a primary.
+	OutcomeNeedsOverride SiteLossOutcome = "needs_override"
+	// OutcomeNoWrites means that no change can restore writes.
+	OutcomeNoWrites SiteLossOutcome = "no_writes"
+)
+
+// SiteLossPrediction is the result of PredictSiteLoss.
+type SiteLossPrediction struct {
+	Outcome SiteLossOutcome `json:"outcome"`
+	Reason  string          `json:"reason"`
+	// SyncStandbys and SyncSites are set if writes need that key lowered to this value.
+	SyncStandbys *int `json:"sync_standbys,omitempty"`
+	SyncSites    *int `json:"sync_sites,omitempty"`
+}
+
+// FitPolicy returns the highest sync_standbys and sync_sites that the available members can meet under primary.
+// Each is nil if the policy's value can be met.
+func (c *Configuration) FitPolicy(primary *Member, isAvailable func(*Member) bool) (syncStandbys, syncSites *int) {
+	standbyCount := 0
+	sites := c.ListMemberSites(func(member *Member) bool {
+		isStandby := member.ID != primary.ID && isAvailable(member) && (member.CanEnterCommitSet() || c.IsInCommitSet(member.ID))
+		if isStandby {
+			standbyCount++
+		}
+		return isStandby || member.ID == primary.ID
+	})
+	if standbyCount < c.Policy.SyncStandbys {
+		syncStandbys = new(standbyCount)
+	}
+	if len(sites) < c.Policy.GetSyncSites() {
+		syncSites = new(len(sites))
+	}
+	return syncStandbys, syncSites
+}
+
+// PredictSiteLoss says what becomes of the log if site is lost now. isRunning reports on a node or witness by name.
+func (c *View) PredictSiteLoss(site string, isRunning func(name string) bool, isFailoverPaused bool) SiteLossPrediction {
+	survives := func(member *Member) bool { return member.Site != site && isRunning(member.Name) }
+	survivors := slices.DeleteFunc(c.ListMembersInOrder(), func(member *Member) bool { return !survives(member) })
+	holders := slices.DeleteFunc(slices.Clone(c.CommitSet), func(process Process) bool {
+		return process.Boot == "" || !survives(c.FindMember(process.Member))
+	})
+	voters := slices.DeleteFunc(slices.Clone(c.Witnesses), func(witness Witness) bool {
+		return witness.Learner || witness.Site == site || !isRunning(witness.Name)
+	})
+	switch {
+	case len(survivors) == 0:
+		return SiteLossPrediction{Outcome: OutcomeNoWrites, Reason: "no running replica is in another site"}
+	case len(holders) == len(c.CommitSet) && len(holders) > c.Policy.SyncStandbys && !c.LacksSyncSites():
+		return SiteLossPrediction{Outcome: OutcomeContinues, Reason: "its commit set is in other sites"}
+	case len(voters) < c.GetMajority():
+		return SiteLossPrediction{Outcome: OutcomeNoWrites, Reason: "the witnesses have no majority, so its commit set cannot change"}
+	}
+	prediction := SiteLossPrediction{Outcome: OutcomeContinues, Reason: "other standbys replace the lost ones"}
+	primary := survivors[0]
+	switch {
+	case len(holders) == 0:
+		prediction = SiteLossPrediction{Outcome: OutcomeNeedsOverride, Reason: "its whole commit set is lost"}
+		// Any survivor may have the best log. One that could also be a standby leaves the fewest standbys.
+		primary = survivors[max(0, slices.IndexFunc(survivors, (*Member).CanEnterCommitSet))]
+	case holders[0] != c.Primary() && isFailoverPaused:
+		prediction = SiteLossPrediction{Outcome: OutcomeNeedsOperator, Reason: "failover is paused"}
+	case holders[0] != c.Primary():
+		prediction.Reason = "a synchronous standby takes over"
+	}
+	prediction.SyncStandbys, prediction.SyncSites = c.FitPolicy(primary, survives)
+	if prediction.Outcome == OutcomeContinues && (prediction.SyncStandbys != nil || prediction.SyncSites != nil) {
+		prediction.Outcome, prediction.Reason = OutcomeNeedsOperator, "too few sync_eligible replicas remain"
+	}
+	return prediction
+}
