@@ -19,7 +19,7 @@ type Report struct {
 	IsQuarantine bool      `json:"is_quarantine"`
 	First        ids.Point `json:"first"`
 	End          ids.Point `json:"end"`
-	// Saved is the manifest, a lower bound. A quarantine has none.
+	// Saved is a lower bound, from the manifest or the journal. A quarantine has none.
 	Saved        ids.Point          `json:"saved"`
 	LastChecksum record.Checksum    `json:"last_checksum"`
 	Terms        record.TermHistory `json:"terms"`
@@ -265,6 +265,9 @@ func (i *inspector) inspectJournal() error {
 	if content.hasGap(i.state, &i.manifest) {
 		i.report.Damage = append(i.report.Damage, Range{i.state.End.Position, content.mark.end.Position})
 		i.state.End, i.state.LastChecksum = content.mark.end, content.mark.checksum
+	}
+	if saved := content.selectSaved(&i.manifest); saved.Position > i.report.Saved.Position {
+		i.report.Saved = saved
 	}
 	return err
 }

@@ -29,9 +29,7 @@ func (l *Log) recoverLog() (err error) {
 	}
 	journaled := selectContent(l.store.journal.recovered.entries[l.id], l.manifest.fence)
 	l.journal.generation, l.journal.end = journaled.generation, journaled.end // Before anything can store a fence.
-	if !l.manifest.hasFirst || l.manifest.isTruncating {                      // As in hasGap.
-		journaled.saved = ids.Point{}
-	}
+	journaled.saved = journaled.selectSaved(&l.manifest)
 	if err := l.recoverTornTails(); err != nil {
 		return err
 	}

@@ -109,6 +109,9 @@ func selectContent(entries []journalEntry, fence journalFence) journalContent {
 	for _, entry := range entries {
 		if entry.generation == content.generation && entry.position < limit {
 			entry.data = entry.data[:min(entry.getEnd(), limit)-entry.position]
+			if entry.mark.end.Position > limit { // The mark of a copied page may follow its log.
+				entry.mark, entry.saved = flushMark{}, ids.Point{}
+			}
 			content.entries, content.end = append(content.entries, entry), max(content.end, entry.getEnd())
 			if entry.mark.end.Position > content.mark.end.Position {
 				content.mark = entry.mark
@@ -122,10 +125,21 @@ func selectContent(entries []journalEntry, fence journalFence) journalContent {
 	return content
 }
 
+// selectSaved returns the saved point, unless the entries may be those of a truncated log, as in hasGap.
+func (c *journalContent) selectSaved(m *manifest) ids.Point {
+	if !m.hasFirst || m.isTruncating {
+		return ids.Point{}
+	}
+	return c.saved
+}
+
 // listSegments returns, in order, segments that include each one of which c has a byte.
 func (c *journalContent) listSegments() (segments []segment) {
 	for _, entry := range c.entries {
-		segments = append(segments, entry.mark.segment, entry.lastSegment)
+		segments = append(segments, entry.mark.segment)
+		if entry.lastSegment.start.Position < c.end { // A truncation may have removed any other, and kept the start of its write.
+			segments = append(segments, entry.lastSegment)
+		}
 	}
 	slices.SortFunc(segments, func(left, right segment) int { return cmp.Compare(left.start.Position, right.start.Position) })
 	return slices.Compact(segments)
@@ -162,14 +176,21 @@ func (s *Store) loadJournal() error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := s.syncAndDropCache(j.path); err != nil {
-		return err
+	image, err := s.readJournalFromDevice()
+	if err == nil && len(image.invalidPages) > 0 { // The fault may be transient, and such a page may name no log that could ask for this.
+		image, err = s.readJournalFromDevice()
 	}
-	image, err := readJournal(s.fs, s.directory)
 	if j.recovered = image; err != nil || image.fileBytes == 0 {
 		return err
 	}
 	return s.openJournal(image.fileBytes)
+}
+
+func (s *Store) readJournalFromDevice() (journalImage, error) {
+	if err := s.syncAndDropCache(s.journal.path); err != nil {
+		return journalImage{}, err
+	}
+	return readJournal(s.fs, s.directory)
 }
 
 // replayJournal runs once the segments are recovered. It needs no space: what the segments
@@ -187,10 +208,15 @@ func (l *Log) replayJournal(content *journalContent) error {
 
 // recoverJournaledSaved stores the saved point of content, once the segments have what was replayed.
 func (l *Log) recoverJournaledSaved(content *journalContent) error {
-	if content.saved.Position > l.state.End.Position {
+	saved := content.saved
+	if saved.Position > l.state.End.Position {
 		return nil
 	}
-	return ignoreError(ignoreError(l.RecordSaved(content.saved), ErrNoSpace), ErrOutOfRange)
+	// The next start takes the manifest's terms as exact up to its saved point.
+	if exactEnd, isUncertain := l.FindUncertainTerms(); isUncertain && exactEnd.Position < saved.Position {
+		saved = exactEnd
+	}
+	return ignoreError(ignoreError(l.RecordSaved(saved), ErrNoSpace), ErrOutOfRange)
 }
 
 // pinRing refuses all writes until l has stored its log before end, whose pages may be anywhere.

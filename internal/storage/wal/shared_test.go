@@ -29,7 +29,7 @@ func newSharingLogs(t testing.TB, count int) []*testLog {
 }
 
 // journalTogether makes the log of each durable with as few writes as the ring allows.
-func journalTogether(logs ...*testLog) (err error) {
+func journalTogether(logs ...*testLog) error {
 	var writes []*JournalWrite
 	for _, log := range logs {
 		write := log.StartJournalWrite()
@@ -38,6 +38,10 @@ func journalTogether(logs ...*testLog) (err error) {
 		}
 		writes = append(writes, write)
 	}
+	return executeWrites(writes)
+}
+
+func executeWrites(writes []*JournalWrite) (err error) {
 	for len(writes) > 0 && err == nil {
 		count := 1
 		for count < len(writes) && writes[0].Includes(writes[count]) {
