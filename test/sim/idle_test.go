@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
 func TestIdleNodesSkipTicksUntilAnAppendArrives(t *testing.T) {
@@ -21,5 +22,26 @@ func TestIdleNodesSkipTicksUntilAnAppendArrives(t *testing.T) {
 			delay := c.now - savedAt - c.findStandbyStatus(c.n4).RoundTrip/2
 			c.require(delay < 2*replication.TickInterval, "the append was shipped after %v, expected about a tick", delay)
 		}
+	})
+}
+
+func TestLogThatOnlyGrowsIsPlannedOnceASecond(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.policy.SegmentBytes, p.policy.History.Bytes = 16<<20, 64<<20 }, func(c *scenario) {
+		// countPlans counts the changes of the primary's account of a synchronous standby, which each plan renews.
+		countPlans := func() (planCount int) {
+			var end ids.Point
+			for deadline := c.now + 5*time.Second; c.now < deadline; c.runFor(20 * time.Millisecond) {
+				if next := c.findStandbyStatus(c.getMemberHost(c.getNewest().CommitSet[1].Member)).Copy.Ranges.GetEnd(); next != end {
+					end, planCount = next, planCount+1
+				}
+			}
+			return planCount
+		}
+		c.runFor(time.Second)
+		planCount := countPlans()
+		c.require(planCount >= 5 && planCount <= 8, "the primary made %d plans in 5 s, expected about 5", planCount)
+		c.n4.killProcess()
+		planCount = countPlans()
+		c.require(planCount >= 30, "the primary made %d plans in 5 s while a standby was down, expected about 50", planCount)
 	})
 }
