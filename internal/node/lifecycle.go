@@ -22,6 +22,7 @@ func (h *Host) startCore(now time.Time, boot ids.BootID, logs []hostcore.StoredL
 			Boot:               boot,
 			Disk:               h.storage.Identities.GetDiskID(),
 			SavedPointInterval: savedPointInterval,
+			IsHostCrowded:      func() bool { return h.awaitedCount > maxUncrowdedCount },
 			StripeBytes:        stripeBytes,
 			DeviceID:           identifyDisk(h.process.DataDirectory),
 			Logger:             h.logger,

@@ -24,6 +24,9 @@ type tickQueue struct {
 	waitingSince time.Time
 }
 
+// maxUncrowdedCount is the most active replicas that commits may wait for, on a host that ships all log at once.
+const maxUncrowdedCount = 64
+
 // maxFullRateCount is the most replicas with deferrable work that a host ticks at the full rate. See journal/cold-start.md.
 const maxFullRateCount = 64
 

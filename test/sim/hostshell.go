@@ -56,6 +56,7 @@ func startHostShell(started *process) (err error) {
 			SavedPointInterval: s.stateStorageInterval,
 			StripeBytes:        s.stripeBytes,
 			CreditBytes:        s.creditBytes,
+			IsHostCrowded:      func() bool { return s.isCrowded },
 			Logger:             s.newLogger(p.host),
 		},
 		AuditSpacing: s.auditSpacing,

@@ -45,3 +45,24 @@ func TestLogThatOnlyGrowsIsPlannedOnceASecond(t *testing.T) {
 		c.require(planCount >= 30, "the primary made %d plans in 5 s while a standby was down, expected about 50", planCount)
 	})
 }
+
+func TestCrowdedHostShipsWithItsHeartbeatsAndStillReplacesAFrozenStandby(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.isCrowded = true }, func(c *scenario) {
+		c.runFor(time.Second)
+		standby, arrivalCount := c.n4.getNode(), 0
+		for deadline := c.now + 2*time.Second; c.now < deadline; {
+			tip := standby.tip
+			if c.runFor(time.Millisecond); standby.tip != tip {
+				arrivalCount++
+			}
+			c.require(standby.getStaleness() <= 200*time.Millisecond, "the staleness of n4 is %v", standby.getStaleness())
+		}
+		c.require(arrivalCount >= 20 && arrivalCount <= 41, "n4 got log %d times in 2 s, expected once for each heartbeat", arrivalCount)
+		frozenAt, frozen := c.now, c.getMemberHost(c.getNewest().CommitSet[1].Member)
+		frozen.pauseProcess()
+		c.runFor(time.Second)
+		pause := c.measureWorstPause(frozenAt)
+		c.require(pause > 0 && pause <= 200*time.Millisecond, "a frozen standby paused writes for %v", pause)
+		frozen.resumeProcess()
+	})
+}

@@ -27,6 +27,8 @@ type parameters struct {
 
 	cacheBytes, reserveBytes, diskBytes    int64
 	stripeBytes, creditBytes, journalBytes int64
+	// isCrowded makes the nodes act as hosts with many active logs.
+	isCrowded bool
 	// suspendsLogs makes the nodes close the files of each log that is not being written.
 	suspendsLogs bool
 	// forgedSegmentRate is the share of the segments in transfers whose last batch is replaced.
@@ -104,6 +106,7 @@ func drawParameters(seed uint64) parameters {
 	p.witnessFaultShare = drawElement(s.random, 0, 0.2, 0.4, 0.8)
 	p.milestoneFaultRate = drawElement(s.random, 0, 0.1, 0.4)
 	p.restartsProcesses = true
+	p.isCrowded = deriveStream(seed, "crowding").drawChance(0.25)
 	p.suspendsLogs = p.journalBytes == 64<<10
 	if p.isEnabled("bit flip") {
 		p.scrubInterval = s.drawScale(100*time.Millisecond, 10*time.Second)

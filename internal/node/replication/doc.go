@@ -55,6 +55,7 @@
 //	routing.go, relay.go       run package routing, and feed other standbys on its orders
 //	credit.go                  stop a link that is too far ahead of its peer's flushes
 //	bandwidth.go               ask for bandwidth, and report the commit links' delay
+//	crowding.go                save messages and ticks on a host with many active logs
 //	schedule.go                when retention, repairs and uploads are reviewed
 //	maintenance.go             joins, resyncs and switchovers
 //	history.go                 run package history: report, keep and release log

@@ -202,11 +202,11 @@ func (f *follower) makeAck(now time.Time) wire.Ack {
 	}
 }
 
-// isDormant is false wherever there is a relay, since the primary then times a standby's silence closely.
+// isDormant reports whether the log does not grow, and nothing else needs a tick.
 func (f *follower) isDormant() bool {
 	node := f.node
-	return node.backfill.IsComplete && f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
-		node.getUnflushedBytes() == 0 && !node.getPolicy().SiteRelay && f.source == nil && len(f.targets) == 0
+	return f.hasOnlyRoutineWork() && f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
+		node.getUnflushedBytes() == 0
 }
 
 func (f *follower) tick(now time.Time) {

@@ -49,6 +49,8 @@ type Options struct {
 	Identity Identity
 	// CountContacts returns the number of voting witnesses that have lately said that they could commit a proposal.
 	CountContacts func(now time.Time) int
+	// IsHostCrowded may be nil. It reports whether commits of many logs wait for the host.
+	IsHostCrowded func() bool
 	// ArchiveSchedule is shared by the replicas of a host. It may be nil.
 	ArchiveSchedule *archiver.Schedule
 	// Monitor is shared by the replicas of a host, and its stamps count from HostStartedAt. Without one, no link becomes quiescent.
@@ -78,6 +80,7 @@ type Node struct {
 	versions      version.Range
 	peers         *authority.Peers
 	countContacts func(now time.Time) int
+	isHostCrowded func() bool
 	// exclusion is the argument of SetExclusion.
 	exclusion  string
 	isDraining bool
@@ -147,6 +150,7 @@ func NewNode(options Options, now time.Time) *Node {
 		view:               view,
 		peers:              authority.NewPeers(now, view),
 		countContacts:      options.CountContacts,
+		isHostCrowded:      options.IsHostCrowded,
 		log:                options.Log,
 		disk:               diskState{storedIdentity: options.Identity, savedStorage: timer{now}},
 		savedPointInterval: options.SavedPointInterval,
@@ -210,11 +214,11 @@ func (n *Node) GetTickInterval() time.Duration {
 	switch f := &n.follower; {
 	case n.period != nil:
 		return n.getQuiescentTickInterval()
-	case n.primary != nil && n.primary.hasNoWork():
+	case n.primary != nil && (n.isCrowded() && n.primary.hasOnlyRoutineWork() || n.primary.hasNoWork()):
 		return IdleTickInterval
 	case n.primary != nil:
 		return TickInterval
-	case f.isDormant() && n.peers.IsConfirmed():
+	case (n.isCrowded() && f.link != nil && f.hasOnlyRoutineWork() || f.isDormant()) && n.peers.IsConfirmed():
 		return dormantTickInterval
 	default:
 		return IdleTickInterval

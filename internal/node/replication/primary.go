@@ -164,11 +164,15 @@ func (p *primary) isIdle() bool { return p.writeRate.bytesPerSecond == 0 && p.ha
 // hasNoWork reports whether there is nothing to save, ship, confirm or change.
 func (p *primary) hasNoWork() bool {
 	saved := p.node.saved
-	return saved == p.sequencer.end && p.sequencer.isBatchEmpty() &&
-		p.queue.IsEmpty() && p.refusal == nil && p.proposal == nil && p.barriers.IsEmpty() && !p.switchover.IsPending() &&
+	return saved == p.sequencer.end && p.sequencer.isBatchEmpty() && p.hasNoPendingChange() &&
 		!slices.ContainsFunc(p.standbys, func(s *standby) bool {
 			return s.attached && s.isShippable() && (s.ack.Received.Position < saved.Position || s.announcedSaved < saved.Position)
 		})
+}
+
+// hasNoPendingChange reports whether nothing is throttled, refused, proposed or being confirmed.
+func (p *primary) hasNoPendingChange() bool {
+	return p.queue.IsEmpty() && p.refusal == nil && p.proposal == nil && p.barriers.IsEmpty() && !p.switchover.IsPending()
 }
 
 func (p *primary) handleMessage(now time.Time, s *standby, message wire.Message) {

@@ -71,11 +71,11 @@ func (p *primary) useSlot(now time.Time, s *standby) (isUsed bool) {
 	}
 	s.limit = saved
 	silence, hasLog := now.Sub(s.shippedAt), s.isFedInSlots() && s.shipped < saved
-	if p.node.period != nil && !s.hasUnsentOrders() {
+	if p.node.period != nil && !s.hasUnsentOrders() || s.mayAwaitHeartbeat(silence) {
 		return false
 	}
 	// A frame with log announces the saved position too.
-	if silence >= heartbeatInterval || (!hasLog && s.announcedSaved < saved && silence >= routing.ShipInterval/2) {
+	if silence >= s.getHeartbeatTimeout(hasLog) || (!hasLog && s.announcedSaved < saved && silence >= routing.ShipInterval/2) {
 		s.link.markDue()
 	} else if hasLog || s.rejoin.IsTesting() {
 		s.link.wake()
