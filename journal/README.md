@@ -120,6 +120,7 @@ has the current figures.
 | [tests-measure-the-host](tests-measure-the-host.md) | When may a test excuse a delay, and which planted faults does each check catch? |
 | [sweeps-after-the-redesigns](sweeps-after-the-redesigns.md) | What did 16,000 new seeds and the independent testers find in the redesigns? |
 | [where-the-time-goes](where-the-time-goes.md) | How far is each phase of the main job from the hardware's limit, and why? |
+| [estate-throughput](estate-throughput.md) | What limits 1,200 active logs? |
 | [many-logs-at-scale](many-logs-at-scale.md) | How far are 500 and 3,000 logs from their targets? |
 | [retirement-readers](retirement-readers.md) | Who reads the log of a retiring member, and how fast? |
 | [ci-runner](ci-runner.md) | How does CI use all cores without starving a cluster, and what bounds its time? |

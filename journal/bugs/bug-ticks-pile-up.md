@@ -1,5 +1,7 @@
 # Queued ticks made each round of a busy node longer than the last
 
+The pause after slow ticks, and its test, were replaced by [a budget in each round](../estate-throughput.md).
+
 **Found by.** An independent model tester, creating 2,800 logs beside 600, with five nodes and three witnesses on three busy cores.
 
 **Symptom.** The three nodes with those replicas stopped answering probes in time and lost their links. No named log took a write in the five minutes until they were stopped,
@@ -16,4 +18,4 @@ and 25 s after the same kill (one run).
 Now a tick of 512 replicas or more that outlasts its interval is followed by a pause of eight times its length, at most 250 ms. All logs were then writable after 88 s,
 with 2,633 primaries on one node. Each figure is one run on a busy host, and no other factor was tried. A primary that waits for its standbys still costs a tick every 10 ms.
 
-**Tests.** `node.TestLongRoundQueuesOneTick`, `node.TestOnlyASlowTickOfManyReplicasPausesTheNext`.
+**Tests.** `node.TestLongRoundQueuesOneTick`.
