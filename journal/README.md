@@ -539,3 +539,5 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The simulated operator gave no `--trust-disks` after damage in the journal](bugs/bug-simulated-operator-ignores-journal-damage.md)
 - [A log with `sync_standbys` 0 never reached its home site](bugs/bug-lone-primary-never-moves.md)
 - [A read without a start began inside the log before a gap](bugs/bug-read-starts-at-a-lower-bound.md)
+- [A restored cluster created unencrypted logs](bugs/bug-restored-cluster-created-unencrypted-logs.md)
+- [Documented steps for keys and pgBackRest failed](bugs/bug-documented-backup-steps-failed.md)

@@ -150,6 +150,8 @@ func TestPostgresRegisteredPgBackRestBackupReleasesLogAndRestores(t *testing.T) 
 	primary.execute(walPadding, "INSERT INTO commits VALUES (3)")
 	primary.stop(syscall.SIGQUIT)
 	f.cluster.MustRun("", "postgres", "fence")
-	runPgBackRest("restore", "--pg1-path="+f.getPath("restored"), "--recovery-option=restore_command=false")
-	f.startServer("restored", "restore_command="+f.formatRestoreCommand(""), "wal_keep_size=64MB").awaitWritable().expectOnlyCommits("1,2,3")
+	// pgBackRest puts the value between quotes without escaping it.
+	restoreCommand := strings.ReplaceAll(f.formatRestoreCommand(""), "'", "''")
+	runPgBackRest("restore", "--pg1-path="+f.getPath("restored"), "--recovery-option=restore_command="+restoreCommand)
+	f.startServer("restored", "wal_keep_size=64MB").awaitWritable().expectOnlyCommits("1,2,3")
 }

@@ -34,6 +34,8 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 			return nil, topology.Refuse("the topology has archive_url %s, but the cluster must continue the archive at %s", own, first.URL)
 		}
 	}
+	// New logs take the key of the default log, which may have no segment that shows it.
+	described.Policy.Archive.KeyID = cmp.Or(described.Policy.Archive.KeyID, findNewestKey(logs))
 	genesis, err := buildGenesis(&described)
 	if err != nil {
 		return nil, err
@@ -66,6 +68,17 @@ func adaptPolicy(policy *topology.Policy, log ArchivedLog) error {
 		policy.Archive.KeyID = cmp.Or(policy.Archive.KeyID, log.Last.KeyID)
 	}
 	return policy.Archive.SetValue("archive_url", log.URL)
+}
+
+// findNewestKey returns the key of the newest encrypted one among the last segments of logs, if there is one.
+func findNewestKey(logs []ArchivedLog) (id topology.ArchiveKeyID) {
+	var storedAt time.Time
+	for _, log := range logs {
+		if log.Last.KeyID != "" && !log.Last.StoredAt.Before(storedAt) {
+			id, storedAt = log.Last.KeyID, log.Last.StoredAt
+		}
+	}
+	return id
 }
 
 // MaxConcurrentLogs bounds the logs that a restore reads at once, and so the segments in memory.

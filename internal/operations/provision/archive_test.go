@@ -105,6 +105,30 @@ func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
 	require.Equal(t, "that end if the last records are in the future", limit.Offset, 2)
 }
 
+// A new log takes the policy of the default log, which is often empty.
+func TestRestoredDefaultLogTakesTheKeyOfAnotherLog(t *testing.T) {
+	const keyID, topologyKeyID topology.ArchiveKeyID = "0123456789abcdef", "fedcba9876543210"
+	url := "file://" + t.TempDir()
+	store, err := archive.OpenStore(url, archive.StoreOptions{})
+	require.NoError(t, err)
+	archiveHourlyLog(t, store, &topology.Configuration{Cluster: "lost"})
+	archiveHourlyLog(t, store, &topology.Configuration{Cluster: "lost", Log: 7, Name: "orders", Epoch: 3, Policy: loadSample(t).Policy})
+	logs, _, err := SelectLogs(t.Context(), LogSelection{URLs: []string{url}})
+	require.NoError(t, err)
+	restoreKeyID := func(logs []ArchivedLog, configured topology.ArchiveKeyID) topology.ArchiveKeyID {
+		description := loadSample(t)
+		description.Policy.Archive.KeyID = configured
+		restored, err := InitFromArchive(t.Context(), description, filepath.Join(t.TempDir(), "cluster"), nil, logs)
+		require.NoError(t, err)
+		return restored.Genesis.Policy.Archive.KeyID
+	}
+	require.Equal(t, "archive_key without encryption", restoreKeyID(logs, ""), "")
+	logs[1].Last.KeyID = keyID
+	require.Equal(t, "archive_key after a plaintext segment", restoreKeyID(logs, ""), keyID)
+	require.Equal(t, "archive_key without an archive", restoreKeyID(logs[1:], ""), keyID)
+	require.Equal(t, "archive_key that the topology has", restoreKeyID(logs, topologyKeyID), topologyKeyID)
+}
+
 func TestTwoLogsWithOneNameAreRestoredOnlyAfterAChoice(t *testing.T) {
 	url := "file://" + t.TempDir()
 	store, err := archive.OpenStore(url, archive.StoreOptions{})

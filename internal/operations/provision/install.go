@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 // unfinishedCopyPath exists while Install copies a bundle's data. It is on the data's own file system.
@@ -62,12 +64,28 @@ func Install(bundleDirectory, stateDirectory string, owner Owner) (Installation,
 	}
 	// The installed keys may have been rotated since the bundle got its own.
 	if isPresent(process.ArchiveSettingsPath) && (!result.Renewed || !isPresent(filepath.Join(result.Directory, config.ArchiveSettingsFileName))) {
-		entries = slices.Insert(entries, 0, config.ArchiveSettingsFileName)
+		keyEntries, err := listKeyEntries(process.ArchiveSettingsPath, result.Directory)
+		if err != nil {
+			return result, err
+		}
+		entries = slices.Concat(keyEntries, []string{config.ArchiveSettingsFileName}, entries)
 	}
 	if err := errors.Join(os.MkdirAll(result.Directory, 0o700), os.Lchown(result.Directory, owner.UserID, owner.GroupID), syncDirectory(os.Open(stateDirectory))); err != nil {
 		return result, err
 	}
 	return result, copyEntries(os.DirFS(bundleDirectory), entries, result.Directory, owner)
+}
+
+// listKeyEntries returns the entries of a bundle that hold its key_files. It omits those that directory has, so no key is overwritten.
+func listKeyEntries(settingsPath, directory string) (entries []string, err error) {
+	settings, err := archive.ReadSettings(settingsPath)
+	for _, path := range settings.KeyFiles {
+		top, _, _ := strings.Cut(filepath.ToSlash(filepath.Clean(path)), "/")
+		if filepath.IsLocal(path) && isPresent(filepath.Join(filepath.Dir(settingsPath), path)) && !isPresent(filepath.Join(directory, top)) {
+			entries = append(entries, top)
+		}
+	}
+	return entries, err
 }
 
 func isPresent(path string) bool {

@@ -38,10 +38,35 @@ func TestRenewalKeepsTheInstalledArchiveKeys(t *testing.T) {
 		return readTree(t, installed.Directory)[config.ArchiveSettingsFileName]
 	}
 	require.Equal(t, "settings", installSettings(), "")
-	require.NoError(t, writeFile(filepath.Join(source, config.ArchiveSettingsFileName), []byte("first")))
-	require.Equal(t, "settings", installSettings(), "first")
+	require.NoError(t, writeFile(filepath.Join(source, config.ArchiveSettingsFileName), []byte("version = 1")))
+	require.Equal(t, "settings", installSettings(), "version = 1")
 	require.NoError(t, writeFile(filepath.Join(state, "main-1", config.ArchiveSettingsFileName), []byte("rotated")))
 	require.Equal(t, "settings", installSettings(), "rotated")
+}
+
+func TestInstallCopiesTheEncryptionKeysOfTheBundle(t *testing.T) {
+	_, issuer := initSample(t)
+	source, state := issuer.GetBundleDirectory("main-1"), t.TempDir()
+	settingsPath := filepath.Join(source, config.ArchiveSettingsFileName)
+	require.NoError(t, writeFile(settingsPath, []byte("version = 1\nkey_files = 'new.key'")))
+	_, err := Install(source, state, getOwnUser())
+	require.ErrorContains(t, err, "archive.toml is invalid")
+
+	settings := `version = 1
+key_files = ["./new.key", "keys/old.key", "installed.key", "absent.key", "/etc/epochlog/absolute.key", "../shared.key"]`
+	require.NoError(t, writeFile(settingsPath, []byte(settings)))
+	for _, directory := range []string{filepath.Join(source, "keys"), filepath.Join(state, "main-1")} {
+		require.NoError(t, os.Mkdir(directory, 0o700))
+	}
+	for _, name := range []string{"new.key", "keys/old.key", "installed.key"} {
+		require.NoError(t, writeFile(filepath.Join(source, name), []byte("bundled")))
+	}
+	require.NoError(t, writeFile(filepath.Join(state, "main-1", "installed.key"), []byte("installed")))
+	installed, err := Install(source, state, getOwnUser())
+	require.NoError(t, err)
+	files := readTree(t, installed.Directory)
+	require.Equal(t, "key files", []string{files["new.key"], files["keys/old.key"], files["installed.key"]},
+		[]string{"bundled", "bundled", "installed"})
 }
 
 func TestRewrittenFilesKeepTheirOwnerAndMode(t *testing.T) {

@@ -93,6 +93,9 @@ func setPolicy(c *View, change Change) error {
 }
 
 func refusePolicyValue(key, value string, cause error) error {
+	if key == "archive_key" { // The value may be the secret itself.
+		return Refuse("cannot set policy key %q: %v", key, cause)
+	}
 	return Refuse("cannot set policy key %q to %q: %v", key, value, cause)
 }
 

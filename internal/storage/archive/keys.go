@@ -70,7 +70,7 @@ func (r *keyring) findKey(id topology.ArchiveKeyID) (Key, error) {
 	if key, isKnown := r.keys.Load(id); isKnown {
 		return key.(Key), nil
 	}
-	settings, failures := readSettings(r.settingsPath)
+	settings, failures := ReadSettings(r.settingsPath)
 	for _, path := range settings.KeyFiles {
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(filepath.Dir(r.settingsPath), path)

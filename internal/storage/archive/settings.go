@@ -28,8 +28,8 @@ type Settings struct {
 	KeyFiles []string `toml:"key_files"`
 }
 
-// readSettings returns empty ones if there is no file at path.
-func readSettings(path string) (settings Settings, err error) {
+// ReadSettings returns empty ones if there is no file at path.
+func ReadSettings(path string) (settings Settings, err error) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Settings{}, nil
@@ -45,7 +45,7 @@ func readSettings(path string) (settings Settings, err error) {
 
 // loadSettings returns those of S3. They are from the environment if there is no file at path, or it has only key files.
 func loadSettings(path string) (Settings, error) {
-	settings, err := readSettings(path)
+	settings, err := ReadSettings(path)
 	if err != nil {
 		return Settings{}, err
 	}
