@@ -49,7 +49,10 @@ Three alternating runs each. The later build also dials a dead peer once for all
 - The witnesses commit the 3,000 creations in 3 s. Each node creates about 105 replicas a second, with all twelve on one file system.
 - After a kill, the 500 swaps are committed by 200 ms and the appointments by 300 ms. The new primaries need about 150 ms to propose their swaps, and 100 ms more to learn the result.
 - The replacement took 36 s, and 939 of the 1,200 active logs waited over 200 ms, so the switchovers are not the cause. That has not been traced. On shared cores it made 180 changes a second,
-  with no burst, and the nodes' profiles were those of the load. The rate of moves (`getMaxStepsPerTick`) and the shared disk are the next things to vary.
+  with no burst, and the nodes' profiles were those of the load.
+- At `3e135d3f`, the first 9 s of a replacement had waits of up to 315 and 306 ms, and with half the rate of moves 656 and 276, so that rate stays. A third pair of runs timed out on a starved host.
+  In all four, the waits over 110 ms after the warm-up lay between 10 and 12 s after the start of the load. That is `maxStoreInterval`, at which every replica that began together first stores its log in its segments.
+  A run without a replacement has yet to confirm that cause. Creation took 8.6 to 9.5 s in those runs, with the storage layer's fewer writes.
 
 **10,000 logs** ran once on 16 shared cores, at a load average of 120. Creation took 37 s and 31 s of CPU time on each node, against 12 s and 13 s for 3,000.
 A cold start took 58 s and 48 s of CPU time, against 13 s and 11 s, so it grew by a factor of 4.3 for 3.3 times the logs. `status` took 1.5 s, and a node had 315 MB. One more log was refused in 61 ms.
