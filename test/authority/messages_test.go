@@ -75,6 +75,7 @@ func (f *forger) listFrames() map[string]wire.Message {
 		"CompressedShip": wire.Signal(wire.TypeCompressedShip),
 		"Ledger":         &wire.Ledger{},
 		"ArchiveOrder":   &wire.ArchiveOrder{},
+		"DrainBlocker":   &wire.DrainBlocker{Reason: "forged", IsPermanent: true},
 		"ArchiveReport":  &wire.ArchiveReport{},
 		"Holding":        &wire.Holding{},
 		"Directory":      &wire.Directory{},
