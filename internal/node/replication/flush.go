@@ -41,7 +41,11 @@ func (n *Node) IsAwaited() bool { return n.primary != nil || n.follower.urgent }
 
 // getStoreInterval returns how long log may be in the journal alone.
 func (n *Node) getStoreInterval() time.Duration {
-	return min(lazyFlushInterval*time.Duration(n.log.GetLogCount()), maxStoreInterval)
+	if interval := lazyFlushInterval * time.Duration(n.log.GetLogCount()); interval < maxStoreInterval {
+		return interval
+	}
+	// Logs that woke together, as after a restart, would otherwise all sync at once.
+	return maxStoreInterval - time.Duration(uint64(n.log.GetID())%uint64(maxStoreInterval/2))
 }
 
 func (n *Node) isJournalShared() bool { return n.log.GetLogCount() > 1 }
