@@ -85,7 +85,7 @@ class Cluster(CommandRunner):
         self.run("dev up --detach --direct-local --topology topology.toml")
         self.write_settings()
         if self.arguments.encrypt:
-            self.run(f"policy set archive_key {self.run('archive key create archive.key').strip()} --yes")
+            self.run(f"policy set archive_key {self.run('archive key create archive.key').decode().strip()} --yes")
 
     def write_settings(self, secret: str = "s") -> None:
         text = f'version = 1\nendpoint = "{self.arguments.endpoint}"\naccess_key_id = "k"\nsecret_access_key = "{secret}"\n'

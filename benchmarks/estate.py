@@ -115,6 +115,9 @@ def measure_creation(estate: Estate) -> None:
     log_count = estate.arguments.logs
     creation = f"log create --yes --wait --set segment_bytes=1MiB --set history_bytes=2MiB {format_names('bench', log_count)}"
     estate.report_figure(f"create {log_count} logs", estate.measure_seconds(creation), estate.scale_limit(10), "s")
+    # The reader that verifies a busy log would fall out of 2 MiB within a fraction of a second.
+    for pattern in ["bench-?", "bench-??"][: len(str(log_count))]:
+        estate.run(f"policy set history_bytes 128MiB --yes --log {pattern}")
 
 
 def measure_refusal(estate: Estate) -> None:
