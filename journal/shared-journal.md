@@ -84,3 +84,12 @@ Two ways remain. `syncfs` would merge those writes, at the cost above. One fence
 
 The simulator's flipped bit in the journal now excuses each log in that page. Two seeds then failed because a standby had quarantined its log from a damaged page that hid the start of a term.
 That is the rule for such damage. The check allowed it only at a flipped segment, since a page had seldom been the only copy for long. It now also allows it at a flipped entry.
+
+## An independent check
+
+A model tester that had not written the code found [a truncated segment that returned](bugs/bug-truncated-segment-returns-from-the-journal.md), [inferred terms that became exact](bugs/bug-second-start-trusts-inferred-terms.md)
+and [a read that was not repeated](bugs/bug-transient-read-of-a-shared-page.md). The first two needed damage together with a truncation or a second start, which no fixed script combined.
+`TestSharedJournalMatchesModel` now draws such sequences. It also showed that near the reserve several logs prepared spares from the same free bytes, deleted them, and began again without end.
+
+The tester judged the simulator's exemption to be sound: it needs an unrepaired flip in the first batch that was cut, a new quarantine, and a node outside the commit set.
+The limit on damage to the last flush remains inherent. Its report does not: the choice of logs for a torn page can omit the one that lost its entry, which is now a known issue.

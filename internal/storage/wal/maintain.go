@@ -30,7 +30,7 @@ var ErrFailed = errors.New("the log has failed")
 func (s *Store) Maintain() (more bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.maintenanceCount, s.spareOwnerCount = s.maintenanceCount+1, 0
+	s.maintenanceCount, s.spareOwnerCount, s.preparedSpareBytes = s.maintenanceCount+1, 0, 0
 	logErrors := make([]error, len(s.logs))
 	run := func(logs []*Log, steps ...maintenanceStep) {
 		for index, l := range logs {
@@ -155,9 +155,11 @@ func (l *Log) prepareSpare(view *snapshot) (bool, error) {
 	if len(space.spares) > 0 && (space.volumeFreeBytes < l.reserveBytes || isIdle) {
 		return true, l.discardSpares()
 	}
-	if len(space.spares) > 0 || isIdle || !l.mayAddSpare() || view.Stored == view.First || space.volumeFreeBytes-size < l.reserveBytes {
+	remainingBytes := space.volumeFreeBytes - l.store.preparedSpareBytes - size
+	if len(space.spares) > 0 || isIdle || !l.mayAddSpare() || view.Stored == view.First || remainingBytes < l.reserveBytes {
 		return false, nil
 	}
+	l.store.preparedSpareBytes += size
 	err := l.addSpare(l.reserveSparePath(), size)
 	return err == nil, err
 }

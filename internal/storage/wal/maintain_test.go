@@ -20,3 +20,18 @@ func TestMaintainReportsThatItsFailedSyncIsFinal(t *testing.T) {
 	require.ErrorIs(t, err, ErrFailed)
 	require.ErrorIs(t, err, syscall.EIO)
 }
+
+// Spares that reach the reserve are deleted, which would make space for them again.
+func TestSparesOfSeveralLogsLeaveTheReserveAlone(t *testing.T) {
+	t.Parallel()
+	logs := newSharingLogs(t, 4)
+	first := logs[0]
+	for _, log := range logs {
+		require.NoError(t, log.discardSpares())
+		_, err := log.runMaintenanceSteps([]maintenanceStep{(*Log).reclaimFiles})
+		require.NoError(t, err)
+	}
+	first.memory.SetCapacity(first.memory.GetUsedBytes() + 3*blockSize)
+	maintainUntilIdle(t, first.Log)
+	require.Equal(t, "number of logs with a spare", first.store.spareOwnerCount, 2)
+}

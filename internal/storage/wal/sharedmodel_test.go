@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -48,11 +49,69 @@ func (s *sharedModel) appendAndCommit(t *rapid.T) {
 func (s *sharedModel) restart(t *rapid.T) {
 	memory := s.logs[0].memory
 	rapid.SampledFrom([]func(){memory.Crash, memory.Kill}).Draw(t, "fault")()
+	s.openStore(t, memory)
+}
+
+func (s *sharedModel) openStore(t *rapid.T, memory *vfs.Memory) {
 	store := openLog(t, memory).store
 	for _, m := range s.logs {
-		m.Log = store.logsByID[m.id]
-		require.Equal(t, "torn tails", m.ListTornTails(), nil)
+		m.Log, m.memory = store.logsByID[m.id], memory
 	}
+}
+
+func (s *sharedModel) storeIfNeeded(t *rapid.T) {
+	for _, m := range s.logs {
+		if m.IsJournalSpaceNeeded() {
+			m.flush(t)
+		}
+	}
+	maintainUntilIdle(t, s.logs[0].Log)
+}
+
+// drawCrashImage returns the disk after a power loss at one of the writes and syncs of run.
+func drawCrashImage(t *rapid.T, memory *vfs.Memory, run func()) *vfs.Memory {
+	remainingCount, seed := rapid.IntRange(0, 40).Draw(t, "call count"), rapid.Uint64().Draw(t, "crash seed")
+	image := memory.Clone(seed)
+	memory.SetFault(func(operation vfs.Operation, _ string) error {
+		isChange := operation == vfs.OperationWrite || operation == vfs.OperationSync || operation == vfs.OperationSyncDirectory
+		if isChange && remainingCount > 0 {
+			image, remainingCount = memory.Clone(seed), remainingCount-1
+		}
+		return nil
+	})
+	run()
+	memory.SetFault(nil)
+	image.Crash()
+	return image
+}
+
+// interruptRecovery opens image twice, with a power loss during the first recovery.
+func (s *sharedModel) interruptRecovery(t *rapid.T, image *vfs.Memory) {
+	s.openStore(t, drawCrashImage(t, image, func() { s.openStore(t, image) }))
+}
+
+// interruptCommit cuts the power during a commit, the stores that it forces, or the growth of the ring.
+func (s *sharedModel) interruptCommit(t *rapid.T) {
+	var durableEnds []ids.Position
+	for _, m := range s.logs {
+		durableEnds = append(durableEnds, m.getEnd().Position)
+	}
+	s.interruptRecovery(t, drawCrashImage(t, s.logs[0].memory, func() {
+		s.appendAndCommit(t)
+		s.storeIfNeeded(t)
+	}))
+	for index, m := range s.logs {
+		m.cutHistory(m.countBatchesBefore(max(durableEnds[index], m.GetState().End.Position)))
+	}
+}
+
+// restartOnFullVolume may leave replayed log in the journal alone.
+func (s *sharedModel) restartOnFullVolume(t *rapid.T) {
+	memory := s.logs[0].memory
+	memory.SetCapacity(memory.GetUsedBytes() + rapid.Int64Range(0, 5).Draw(t, "free block count")*blockSize)
+	s.restart(t)
+	maintainUntilIdle(t, s.logs[0].Log)
+	memory.SetCapacity(vfs.DefaultMemoryCapacity)
 }
 
 // reopen closes a log, lets the ring overwrite its pages, and opens it again, sometimes after a restart.
@@ -102,11 +161,35 @@ func (s *sharedModel) damageAndRepair(t *rapid.T) {
 	for range rapid.IntRange(1, 2).Draw(t, "restart count") {
 		s.restart(t)
 	}
-	require.Equal(t, "End", m.GetState().End, m.getEnd())
-	scrubWholeLog(t, m.Log)
-	for range m.batches {
-		if from, _, isFound := m.GetDamage(); isFound {
-			require.NoError(t, m.Repair(m.batches[m.countBatchesBefore(from)].Bytes))
+	s.repairLogs(t)
+}
+
+// damagePage flips a bit in a page of the journal that precedes the last flush mark of each log.
+func (s *sharedModel) damagePage(t *rapid.T) {
+	maintainUntilIdle(t, s.logs[0].Log)
+	memory, j := s.logs[0].memory, &s.logs[0].store.journal
+	for _, m := range slices.Concat(s.logs, s.logs) {
+		m.SetJournalSaved(m.getEnd())
+		require.NoError(t, commitLog(m.Log))
+	}
+	offset := rapid.Int64Range(0, j.ringBytes.Load()/pageBytes-1).Draw(t, "page index") * pageBytes
+	require.NoError(t, memory.FlipBit(j.path, 8*offset+rapid.Int64Range(0, 16*pageHeaderBytes).Draw(t, "bit index")))
+	memory.Crash()
+	s.interruptRecovery(t, memory)
+	s.repairLogs(t)
+}
+
+func (s *sharedModel) repairLogs(t *rapid.T) {
+	for _, m := range s.logs {
+		require.Equal(t, "End", m.GetState().End, m.getEnd())
+		scrubWholeLog(t, m.Log)
+		if _, isUncertain := m.FindUncertainTerms(); !isUncertain {
+			require.Equal(t, "terms", m.GetState().Terms, m.getState().Terms)
+		}
+		for range m.batches {
+			if from, _, isFound := m.GetDamage(); isFound {
+				require.NoError(t, m.Repair(m.batches[m.countBatchesBefore(from)].Bytes))
+			}
 		}
 	}
 	s.restart(t)
@@ -140,14 +223,10 @@ func TestSharedJournalMatchesModel(t *testing.T) {
 			"reopen":         s.reopen,
 			"recreate":       s.recreate,
 			"damage":         s.damageAndRepair,
-			"store if needed": func(t *rapid.T) {
-				for _, m := range s.logs {
-					if m.IsJournalSpaceNeeded() {
-						m.flush(t)
-					}
-				}
-				maintainUntilIdle(t, s.logs[0].Log)
-			},
+			"damage page":    s.damagePage,
+			"power loss":     s.interruptCommit,
+			"full volume":    s.restartOnFullVolume,
+			"store":          s.storeIfNeeded,
 			"": func(t *rapid.T) {
 				for _, m := range s.logs {
 					requireContent(t, m.Log, m.history)
