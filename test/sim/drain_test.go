@@ -115,6 +115,27 @@ func TestSwitchoverToADrainingNodeIsCanceled(t *testing.T) {
 	})
 }
 
+func TestDrainingPrimaryReplacesASuccessorThatFails(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario, *host){
+		"kill":      func(_ *scenario, h *host) { h.killProcess() },
+		"power cut": func(_ *scenario, h *host) { h.cutPower() },
+		"full disk": (*scenario).fillToReserve,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { useLightLoad(p); keepHistory(p) }, func(c *scenario) {
+				lab := c.startNamedLog("lab", "all")
+				primary, since := lab.getPrimaryHost(), c.now
+				primary.terminateProcess(func() {})
+				c.waitFor("the primary has named a successor", func() bool { return lab.getNewest().SwitchoverTarget != 0 })
+				injectFault(c, lab.getMemberHost(lab.getNewest().SwitchoverTarget))
+				c.waitFor("the primary has ended", func() bool { return !primary.isRunning() })
+				c.require(c.now-since <= 4*time.Second, "the stop took %v, expected at most 4s", c.now-since)
+				c.require(lab.requireOnlySwitchovers(since) == 1, "the primary did not hand over exactly once")
+			})
+		})
+	}
+}
+
 func TestDrainThatCannotFinishSaysWhyAndEndsSoon(t *testing.T) {
 	remoteNodes := func(c *scenario) []*host { return []*host{c.n4, c.n5, c.n6} }
 	for name, test := range map[string]struct {

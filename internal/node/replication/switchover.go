@@ -21,6 +21,9 @@ func (p *primary) findSwitchoverChange(now time.Time) (topology.Change, bool) {
 	case p.hasLasted(now, p.cutOffSince) && !configuration.IsInCommitSet(target.member.ID) && !target.isResponsive(now):
 		reason := target.member.Name + " is not synchronous, and the primary cannot reach it"
 		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: reason}, true
+	case p.node.isDraining && p.hasBetterSuccessor(now, target):
+		reason := target.member.Name + " cannot take over, and the draining primary has another successor"
+		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: reason}, true
 	}
 	change, found := p.switchover.FindChange(now, configuration, func(process topology.Process) bool {
 		s := p.findStandby(process.Member)
@@ -68,6 +71,16 @@ func (p *primary) chooseSuccessor(now time.Time) *standby {
 		}
 	}
 	return cmp.Or(remote, p.chooseUnreachableSuccessor(now))
+}
+
+// hasBetterSuccessor reports whether target is silent or has an unfit disk, and another standby could take over now.
+// The timeout of a switchover is longer than that of a drain.
+func (p *primary) hasBetterSuccessor(now time.Time, target *standby) bool {
+	if target.isResponsive(now) && !target.ack.Impaired && !target.isFull() {
+		return false
+	}
+	other := p.chooseSuccessor(now)
+	return other != nil && other != target && other.isResponsive(now)
 }
 
 // chooseUnreachableSuccessor returns nil unless the primary is cut off. After a cancellation it takes the next in the commit set.
