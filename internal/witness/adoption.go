@@ -169,6 +169,9 @@ func (c *Core) newAdoptionTransition(adopted *adoption) (transition, error) {
 	change := c.newOwnChange(topology.KindAdopt)
 	change.Log, change.IfEpoch = adopted.record.Log, adopted.base.Epoch
 	next := topology.NewView(c.getCluster(), &adopted.record)
+	if err := c.checkAdoptable(next); err != nil {
+		return transition{}, err
+	}
 	if adopted.isEdited {
 		edit := change
 		edit.Evidence = &topology.Evidence{Configuration: next, SkipsEpochs: adopted.skipsEpochs}

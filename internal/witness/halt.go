@@ -159,6 +159,9 @@ func (c *Core) resolveOverride(change *topology.Change) error {
 		return topology.Refuse("%s, so an override now appoints nobody; repeat the command", c.findRecoveryStatus().description)
 	}
 	if kind == topology.KindAdopt {
+		if err := c.checkAdoptable(change.Evidence.Configuration); err != nil {
+			return err
+		}
 		err := chooseAdoptedRecord(current, *s.Halt, []string{s.Halt.Node}, change.Evidence, change.Kind == topology.KindAllowDataLoss)
 		if err != nil {
 			return topology.Refuse("%s, and %s", s.describeHalt(*s.Halt), err.formatWithCommand())

@@ -22,6 +22,17 @@ func (c *Core) acceptCluster(cluster *topology.Cluster) error {
 	return nil
 }
 
+// checkAdoptable refuses a data node's record of which this build has dropped the unknown fields. record may be nil.
+func (c *Core) checkAdoptable(record *topology.View) error {
+	if record == nil {
+		return nil
+	}
+	if err := c.options.Versions.CheckMinimum(record.GetRequiredVersion()); err != nil {
+		return topology.Refuse("witness %s cannot continue from epoch %d of a data node: %v", c.options.Self.Name, record.Epoch, err)
+	}
+	return nil
+}
+
 // getReportedMinVersion returns 0 unless the leader may be waiting for it.
 func (c *Core) getReportedMinVersion() version.Cluster {
 	if !c.getCluster().IsFinalizing() {

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 var upgradeSeedCountFlag = flag.Uint64("upgrade-seeds", 40, "number of seeds of TestRandomFaultsWithMixedBuilds")
@@ -104,5 +107,39 @@ func TestSkippedOldBuildsExitWhenTheyReturn(t *testing.T) {
 		applyToEach(skipped, (*host).resumeProcess)
 		c.waitFor("the old builds have exited", func() bool { return !slices.ContainsFunc(skipped, (*host).isRunning) })
 		c.waitForWrites()
+	})
+}
+
+// The images are of whole machines, so they have the old build too. It would adopt the record without the fields of the next version.
+func TestOldBuildsOfTheWitnessesAdoptNoRecordOfTheNextVersion(t *testing.T) {
+	runScenario(t, func(p *parameters) { mixBuilds(p); useLightLoad(p) }, func(c *scenario) {
+		c.rollBuild(c.listServers())
+		applyToEach(c.witnesses, (*host).saveImage)
+		c.finalizeUpgrade()
+		c.waitForActivation()
+		lab := c.startNamedLog("lab", "site1=2,site2=1", oneSyncStandby)
+		for _, h := range c.witnesses {
+			h.build = oldBuild
+		}
+		c.rollBackWitnesses()
+		c.runFor(5 * time.Second)
+		// checkAnswer would fail any refusal by witnesses that have lost epochs.
+		leader, override := c.waitForWitnessLeader(c.witnesses...).getWitness(), operation{}
+		request := witness.Request{Change: topology.Change{Kind: topology.KindTrustDisks, Request: "override", Actor: "operator"}}
+		leader.runStep(func() {
+			_, err := leader.core.Submit(leader.readClock(), request, func(_ witness.Result, err error) {
+				override.isAnswered, override.err = true, err
+			})
+			leader.exitOnError(err)
+		})
+		c.waitFor("the override is answered", func() bool { return override.isAnswered })
+		c.require(strings.Contains(fmt.Sprint(override.err), "supports up to cluster version"),
+			"the override ended with the error %v, expected a refusal that names the version", override.err)
+
+		c.rollBuild(c.witnesses)
+		c.runFor(5 * time.Second)
+		lab.adoptLostRecords()
+		c.waitForActivation()
+		lab.waitForWrites()
 	})
 }
