@@ -218,9 +218,12 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Damage to unsaved log disqualified the only log with every saved record](bugs/bug-damaged-log-is-skipped-whole.md)
 - [The primary understated a standby's lag by the delay of its acknowledgement](bugs/bug-delayed-ack-hides-lag.md)
 - [A log acknowledged appends after its deletion had returned](bugs/bug-deleted-log-acknowledges.md)
+- [A draining primary waited for a successor that had failed](bugs/bug-drain-waits-for-failed-successor.md)
+- [The golden encodings missed changes of values](bugs/bug-golden-encodings-miss-values.md)
 - [Three faults in finding a log while the witnesses had no quorum](bugs/bug-lookups-without-a-quorum.md)
 - [A gap after an abandoned timeline made intact backups count as useless](bugs/bug-gap-hides-abandoned-timeline.md)
 - [A restored cluster took the lost cluster's backups for its own](bugs/bug-inherited-backup-counted-as-own.md)
+- [Witnesses of the old build adopted a record of the next cluster version](bugs/bug-old-witness-adopts-later-record.md)
 - [A repeated deletion destroyed records that were saved after the restore](bugs/bug-repeated-deletion-destroys-saved-records.md)
 - [A drill and a new standby reached outside their directories](bugs/bug-restored-copy-reaches-outside.md)
 - [A second rollback of the witnesses reused the survey and the override of the first](bugs/bug-second-rollback-reuses-the-first-survey.md)

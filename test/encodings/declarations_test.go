@@ -179,7 +179,9 @@ func (d *declarations) addConstants(source *types.Package) {
 			(d.visitedTypes[formatType(named)] || slices.Contains(binaryEnumerations, formatType(named)))
 		isFormat := !isNamed && formatConstantPattern.MatchString(name) &&
 			(declared.Val().Kind() == constant.String || strings.HasSuffix(strings.ToLower(name), "version"))
-		if isEnumeration || isFormat {
+		// The Value of a topology.Change is a plain string.
+		isChangeValue := formatPackage(source) == "protocol/topology" && declared.Exported() && declared.Val().Kind() == constant.String
+		if isEnumeration || isFormat || isChangeValue {
 			d.entries[formatPackage(source)+"."+name] = "constant " + declared.Val().ExactString()
 		}
 	}

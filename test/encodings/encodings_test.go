@@ -47,6 +47,7 @@ func describeEncodings(t *testing.T, active version.Cluster) entrySet {
 	require.NoError(t, err)
 	entries := maps.Clone(declared.entries)
 	entries.addBinarySamples(active)
+	entries.addTextSamples(t)
 	entries.addPostgresSamples()
 	entries.addDirectorySamples(t, active)
 	for _, gate := range version.Gates {

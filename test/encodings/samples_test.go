@@ -16,6 +16,7 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
@@ -87,7 +88,9 @@ func (e entrySet) addBinarySamples(active version.Cluster) {
 				arguments[index] = reflect.New(method.Type().In(index)).Elem()
 				fillValue(arguments[index], "argument", active)
 			}
-			e.addBytes(formatValueType(template)+"."+name, method.Call(arguments)[0].Bytes())
+			encode := func() []byte { return bytes.Clone(method.Call(arguments)[0].Bytes()) }
+			e.addBytes(formatValueType(template)+"."+name, encode())
+			e.addFlagSamples(formatValueType(template)+"."+name, value.Elem(), encode)
 		}
 	}
 	header := newFilled[record.Header](active)
@@ -96,6 +99,42 @@ func (e entrySet) addBinarySamples(active version.Cluster) {
 	e.addBytes("storage/envelope.SealUnversioned", envelope.SealUnversioned([]byte("body")))
 	document, _ := envelope.SealJSON(1, "value")
 	e.addBytes("storage/envelope.SealJSON", document)
+}
+
+// addFlagSamples clears each encoded bool field of value in turn. With all of them set, two could be swapped unnoticed.
+func (e entrySet) addFlagSamples(name string, value reflect.Value, encode func() []byte) {
+	if value.Kind() != reflect.Struct {
+		return
+	}
+	filled := encode()
+	for index := range value.NumField() {
+		field := value.Field(index)
+		if field.Kind() != reflect.Bool || !field.CanSet() {
+			continue
+		}
+		field.SetBool(false)
+		if cleared := encode(); !bytes.Equal(cleared, filled) {
+			e[name+"."+value.Type().Field(index).Name] = fmt.Sprintf("cleared sha256 %x", sha256.Sum256(cleared))
+		}
+		field.SetBool(true)
+	}
+}
+
+// addTextSamples has the values inside JSON strings that no declaration shows.
+func (e entrySet) addTextSamples(t *testing.T) {
+	for _, key := range topology.PolicyKeys {
+		e["protocol/topology.PolicyKeys."+key] = "key"
+	}
+	for right := topology.Rights(1); right&topology.AllRights != 0; right <<= 1 {
+		text, err := right.MarshalText()
+		require.NoError(t, err)
+		e[fmt.Sprintf("protocol/topology.Rights.MarshalText.%d", uint8(right))] = "text " + string(text)
+	}
+	var inventory wire.Inventory
+	inventory.Set(wire.BucketCount+5, 7)
+	digests, err := inventory.NewPoll(0).Digests.MarshalText()
+	require.NoError(t, err)
+	e["protocol/wire.Digests.MarshalText"] = fmt.Sprintf("sha256 %x", sha256.Sum256(digests))
 }
 
 func (e entrySet) addBytes(name string, data []byte) { e[name] = fmt.Sprintf("bytes %x", data) }
