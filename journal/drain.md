@@ -33,3 +33,12 @@ Witnesses tell only primaries that they can commit, and silence takes seconds to
 
 The first version let the primary exit as soon as its own drain was blocked. With all nodes stopping and the witnesses running, its standbys had not been told yet,
 and waited 2.2 s for the next primary. It now tells them first, and the simulator's stop takes under 0.4 s.
+
+## Independent check
+
+A model tester that had not written the code found no loss and no second primary. In the simulator it tried two nodes draining at once, a drain during a rebalance
+and during a removal, and, with `sync_sites = 2`, a swap in flight and a successor that returns from an old image around its report. On real processes, nine
+restarts by SIGTERM failed none of 2,323 commits of an attached database, and a whole cluster stopped in 0.4 s.
+
+A removal waits for a drained spare. That is intended, since `drain` has said that the node may be stopped, and the wait now names it. The simulated operator
+therefore cancels drains, but only after every log has saved a write, so that a drain which blocks writes still fails a seed.

@@ -112,9 +112,15 @@ func TestPrimaryThatOnlyWitnessesReachWaitsForASwitchover(t *testing.T) {
 		})
 	})
 	index := slices.IndexFunc(isolated.Members, func(member admin.MemberStatus) bool { return member.Role == topology.RoleAsync })
-	if result := c.Run("", "switchover", "--to", isolated.Members[index].Name); !strings.Contains(result.Stderr, "is not synchronous") {
-		t.Fatalf("a switchover to an asynchronous standby gave %v, expected a refusal that says so", result)
-	}
+	clustertest.WaitUntil(t, func() error { // If a status request times out, the refusal has another reason.
+		switch result := c.Run("", "switchover", "--to", isolated.Members[index].Name); {
+		case result.Status != 3:
+			t.Fatalf("a switchover to an asynchronous standby gave %v, expected a refusal", result)
+		case !strings.Contains(result.Stderr, "is not synchronous"):
+			return fmt.Errorf("a switchover to an asynchronous standby gave %v, expected a refusal that says so", result)
+		}
+		return nil
+	})
 	c.MustRunWhenReachable("switchover", "--wait")
 	c.awaitReplacement("main-1")
 	c.awaitRecords(windowRecords)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -67,9 +68,12 @@ func (h *host) describeDrain() topology.Change {
 	return topology.Change{Kind: topology.KindDrainNode, Name: h.Name, Boot: h.process.boot}
 }
 
-// cancelDrains is for a removal or a move that needs the drained node.
+// cancelDrains is for a removal or a move that needs the drained node. Writes must resume without it.
 func (s *logSimulation) cancelDrains() {
-	if s.now < s.faultsEndAt+10*time.Second {
+	lacksWrites := func(log *logSimulation) bool {
+		return !log.isDeleted() && (log.lastSavedCall == nil || log.lastSavedCall.submittedAt < s.faultsEndAt)
+	}
+	if s.now < s.faultsEndAt+10*time.Second || slices.ContainsFunc(s.logs, lacksWrites) {
 		return
 	}
 	for _, member := range s.getNewest().Members {

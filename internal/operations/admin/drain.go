@@ -72,6 +72,16 @@ func describeStall(name string, drain *wire.DrainStatus) string {
 	return fmt.Sprintf("%s cannot leave %s, whose writes would wait if it stopped: %s", name, countCommitSets(drain), drain.Reason)
 }
 
+// describeDrainedSpare ends the message of a wait for a replacement. It is empty unless a drain keeps a spare out of the commit set.
+func describeDrainedSpare(status *Status) string {
+	for _, name := range listUsableMembers(status, status.Configuration) {
+		if member := status.FindMember(name); member.Drain != nil && !status.Configuration.IsInCommitSet(member.ID) {
+			return fmt.Sprintf("; %s is drained, and cannot until it restarts, or you run 'epochlog drain %[1]s --cancel'", name)
+		}
+	}
+	return ""
+}
+
 func (l *findingList) diagnoseDrains(status *Status) {
 	for index := range status.Members {
 		member := &status.Members[index]

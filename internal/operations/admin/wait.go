@@ -274,7 +274,7 @@ func assessRemoval(status *Status, name string, committed *topology.View) Progre
 		case member.Role == topology.RolePrimary:
 			return newPending("the primary %s to switch over", name)
 		default:
-			return newPending("another standby to catch up and replace %s in the synchronous set", name)
+			return newPending("another standby to catch up and replace %s in the synchronous set%s", name, describeDrainedSpare(status))
 		}
 	}
 	// Without a tombstone the name was added again, after its removal.
