@@ -19,8 +19,11 @@ Being cut off and a slow disk are plain to the primary: every acknowledgement ha
 
 Loss is not. If all its links lose packets, a bad port of its own looks the same as a bad switch. So the primary only asks, and the witnesses' leader
 probes every member 40 times a second while it does. With 10% loss each way, about 15 of the primary's 80 probes in 2 s are late, and a healthy successor has none.
-If all links lose alike, the successor's share must be a tenth of the primary's by chance, in that window and over the last 10 s. That is possible only in the first seconds,
-and most likely near 2.5% loss, where the binomial estimate is about 1 in 1,000 for each onset. The backoff bounds what a wrong decision costs.
+The successor's share must be under a tenth of the primary's, in that window and over the last 10 s.
+
+That ratio alone was estimated to fail for 1 onset in 1,000 when all links lose alike, and failed for 1 seed of 30 at 2% loss: 8 late probes against none are weak
+evidence, and each new window and successor is another comparison. So the counts must also pass a binomial test at about 2^-16. Against the successor alone
+that takes 16 late probes. Against five standbys without a late probe it takes 7, so the usual handover is no slower. The backoff bounds what a wrong decision costs.
 
 A link that is steadily slow is left alone. The primary sends every copy, so a queue on its interface may be its own load, which would move with the role.
 

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	lateProbeDelay = 20 * time.Millisecond
 	minLateShare   = 0.1
 	lateShareRatio = 10
+	// If all links lose alike, chance gives minEvidenceBits once in 2^minEvidenceBits comparisons.
+	// A late probe of a host that the primary is compared with cancels controlPenalty of the primary's.
+	minEvidenceBits = 16
+	controlPenalty  = 3
 	// maxQueueDelay bounds by how much the primary's fastest probe exceeds the successor's.
 	// A longer standing queue comes from its load, which would move with the role.
 	maxQueueDelay = 50 * time.Millisecond
@@ -77,7 +82,10 @@ func findFastest(probes []timedProbe) time.Duration {
 }
 
 func measureLateShare(now time.Time, probes []timedProbe, fastest time.Duration) float64 {
-	lateCount := 0
+	return float64(countLateProbes(now, probes, fastest)) / float64(max(len(probes), 1))
+}
+
+func countLateProbes(now time.Time, probes []timedProbe, fastest time.Duration) (lateCount int) {
 	for _, probe := range probes {
 		repliedAt := probe.repliedAt
 		if repliedAt.IsZero() {
@@ -87,7 +95,31 @@ func measureLateShare(now time.Time, probes []timedProbe, fastest time.Duration)
 			lateCount++
 		}
 	}
-	return float64(lateCount) / float64(max(len(probes), 1))
+	return lateCount
+}
+
+// isSignificant reports whether chance cannot explain that more probes of primary are late than of controls, in the time
+// that all were watched. If the links were alike, each late probe would be the primary's with probability 1/(1+len(controls)).
+func isSignificant(now time.Time, primary *linkWatch, controls ...*linkWatch) bool {
+	watches := append([]*linkWatch{primary}, controls...)
+	start := slices.MaxFunc(watches, func(left, right *linkWatch) int { return left.since.Compare(right.since) }).since
+	countLate := func(w *linkWatch) int { return countLateProbes(now, w.listProbesSince(start), findFastest(w.probes)) }
+	excessCount := countLate(primary)
+	for _, control := range controls {
+		excessCount -= controlPenalty * countLate(control)
+	}
+	return float64(excessCount)*math.Log2(float64(len(watches))) >= minEvidenceBits
+}
+
+// listStandbyWatches returns the lasting watches of the reachable standbys.
+func (c *Core) listStandbyWatches(current *topology.Configuration) (watches []*linkWatch) {
+	for _, member := range current.Members {
+		watch := c.findLastingWatch(member.Name)
+		if watch != nil && member.ID != current.Primary().Member && c.isHostReachable(member.Name) {
+			watches = append(watches, watch)
+		}
+	}
+	return watches
 }
 
 // watchLinks starts or extends the watch of every member, since swaps may change the successor meanwhile.
@@ -124,5 +156,9 @@ func (c *Core) confirmLinkFault(current *topology.Configuration, successorName s
 	isLasting := min(earlierShare, laterShare) >= minLateShare/2 // One pause is no reason.
 	successorShare := max(measureLateShare(c.now, successor.probes, successorFastest),
 		measureLateShare(c.now, successor.listProbesSince(c.now.Add(-linkWindow)), successorFastest))
-	return isLasting && share >= max(minLateShare, lateShareRatio*successorShare) && fastest <= successorFastest+maxQueueDelay
+	if !isLasting || share < max(minLateShare, lateShareRatio*successorShare) || fastest > successorFastest+maxQueueDelay {
+		return false
+	}
+	// All standbys give the evidence sooner, unless some of them have bad links too.
+	return isSignificant(c.now, primary, c.listStandbyWatches(current)...) || isSignificant(c.now, primary, successor)
 }
