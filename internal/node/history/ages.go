@@ -144,7 +144,7 @@ func (k *Keeper) UpdateAges(r *Replica) {
 			k.ages.insert(ageSample{end.Position, end.Offset, k.log.GetState().Terms.FindTermBefore(end.Position), r.Now.Add(-inherited.Age)})
 		}
 	}
-	savedBy := r.Now
+	savedBy := r.Now.Add(-r.SavedAge)
 	if k.primaryAges = k.primaryAges[arrivedCount:]; len(k.primaryAges) > 0 {
 		savedBy = k.primaryAges[0].savedBy
 	}

@@ -10,15 +10,15 @@ import (
 
 // FindDeadline returns when time alone next moves a window or makes a snapshot due, or the zero time.
 func (k *Keeper) FindDeadline(r *Replica) time.Time {
-	expiry, snapshotAt := k.findNextExpiry(r), k.findSnapshotTime(r)
+	expiry, snapshotAt := k.FindNextExpiry(r), k.findSnapshotTime(r)
 	if !expiry.IsZero() && expiry.Before(snapshotAt) {
 		return expiry
 	}
 	return snapshotAt
 }
 
-// findNextExpiry returns when a window of any holder next passes a sample of the ages, or the zero time.
-func (k *Keeper) findNextExpiry(r *Replica) (expiry time.Time) {
+// FindNextExpiry returns when a window of any holder next passes a sample of the ages, or the zero time.
+func (k *Keeper) FindNextExpiry(r *Replica) (expiry time.Time) {
 	addWindow := func(window topology.HistoryWindow) {
 		index := slices.IndexFunc(k.ages, func(sample ageSample) bool { return sample.savedBy.Add(window.Age).After(r.Now) })
 		if window.Age > 0 && index >= 0 && (expiry.IsZero() || k.ages[index].savedBy.Add(window.Age).Before(expiry)) {
@@ -41,7 +41,7 @@ func (k *Keeper) findSnapshotTime(r *Replica) time.Time {
 	switch {
 	case k.stored.Saved != r.Saved.Position || k.stored.Released != k.released || !reflect.DeepEqual(k.stored.Ledger, k.ledger):
 		return k.storedAt.Add(maxStoreInterval)
-	case k.findNextExpiry(&Replica{Now: k.storedAt, Configuration: r.Configuration}).IsZero():
+	case k.FindNextExpiry(&Replica{Now: k.storedAt, Configuration: r.Configuration}).IsZero():
 		return time.Time{}
 	default:
 		return k.storedAt.Add(max(maxStoreInterval, k.storedAt.Sub(k.ages[len(k.ages)-1].savedBy)/agePrecision))

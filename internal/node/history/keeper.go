@@ -36,6 +36,8 @@ type Replica struct {
 	Member        *topology.Member
 	// Saved ends the part of the local log that is known to be saved.
 	Saved ids.Point
+	// SavedAge is a lower bound on the time since that part was saved.
+	SavedAge time.Duration
 }
 
 func (r *Replica) getEpoch() ids.Epoch {

@@ -169,6 +169,7 @@ func (f *follower) queueDiscard(from ids.Point, discard func(*wal.Log) (director
 	node := f.node
 	f.isDiscarding, f.discardedFrom = true, from
 	node.saved, node.replay = findEarliestPoint(node.saved, from), replayState{}
+	node.maintenance.observedSaved = ids.Point{} // Other log may come to end at the same point.
 	var directory string
 	var intactEnd *ids.Point
 	node.disk.queue = append(node.disk.queue, &DiskRequest{

@@ -31,7 +31,11 @@ type historyState struct {
 }
 
 func (n *Node) describeReplica(now time.Time) history.Replica {
-	return history.Replica{Now: now, Configuration: n.GetConfiguration(), Member: n.member, Saved: n.saved}
+	replica := history.Replica{Now: now, Configuration: n.GetConfiguration(), Member: n.member, Saved: n.saved}
+	if m := &n.maintenance; m.observedSaved == n.saved && !m.savedBy.IsZero() {
+		replica.SavedAge = max(0, now.Sub(m.savedBy))
+	}
+	return replica
 }
 
 func (n *Node) getReadableFirst() ids.Offset {

@@ -14,7 +14,7 @@ import (
 // See journal/estate-throughput.md.
 
 const (
-	// steadyMaintenanceInterval bounds the delay of what depends on time alone.
+	// steadyMaintenanceInterval bounds the delay of what depends on time alone, other than a window by age.
 	steadyMaintenanceInterval = time.Second
 	// segmentStepCount is the number of runs for each segment of growth.
 	segmentStepCount = 4
@@ -27,6 +27,11 @@ type maintenanceState struct {
 	inputs     maintenanceInputs
 	ranAt      time.Time
 	hasMessage bool
+	// expiresAt is when a window of the last run next passes some log, or zero.
+	expiresAt time.Time
+	// observedSaved has been the saved point since savedBy at the latest.
+	observedSaved ids.Point
+	savedBy       time.Time
 }
 
 type maintenanceInputs struct {
@@ -65,7 +70,11 @@ func (p *primary) isAboutToQuiesce(now time.Time) bool {
 // maintainIfDue runs at each maintenanceInterval.
 func (n *Node) maintainIfDue(now time.Time) {
 	m, inputs := &n.maintenance, n.describeMaintenanceInputs(now)
-	if inputs == m.inputs && !m.hasMessage && n.isSteady(now) && now.Sub(m.ranAt)+maintenanceInterval <= n.getMaintenanceTimeout() {
+	if m.observedSaved != n.saved {
+		m.observedSaved, m.savedBy = n.saved, now
+	}
+	isOverdue := now.Sub(m.ranAt)+maintenanceInterval > n.getMaintenanceTimeout() || !m.expiresAt.IsZero() && !now.Before(m.expiresAt)
+	if inputs == m.inputs && !m.hasMessage && !isOverdue && n.isSteady(now) {
 		return
 	}
 	m.inputs, m.ranAt, m.hasMessage = inputs, now, false
@@ -77,6 +86,7 @@ func (n *Node) maintainIfDue(now time.Time) {
 	}
 	n.runArchiveJobs(now)
 	n.maintainHistory(now)
+	m.expiresAt = n.keeper.FindNextExpiry(new(n.describeReplica(now)))
 	n.reviewLinkedNeeds(now)
 	if n.primary != nil {
 		n.primary.runMaintenance(now)
