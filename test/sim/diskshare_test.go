@@ -26,9 +26,13 @@ func (c *scenario) measureLogBytes() int64 {
 
 // appendUntil makes only this log grow fast.
 func (c *scenario) appendUntil(description string, condition func() bool) {
+	c.appendAtInterval(10*time.Millisecond, description, condition)
+}
+
+func (c *scenario) appendAtInterval(interval time.Duration, description string, condition func() bool) {
 	var last *call
 	c.waitFor(description, func() bool {
-		if last == nil || last.isComplete && c.now-last.submittedAt > 10*time.Millisecond {
+		if last == nil || last.isComplete && c.now-last.submittedAt > interval {
 			last = c.submitLargeCall(c.writers[0], 16<<10)
 		}
 		return condition()
@@ -74,6 +78,8 @@ func TestLargestHoldIsDroppedBeforeAnotherLogLosesItsHoldOrStops(t *testing.T) {
 		held.appendUntilSize(4 << 20)
 		c.runFor(2 * time.Second) // Its write rate would otherwise predict a full disk at once.
 		c.leaveFreeBytes(2 << 20)
+		// The margin has only 800 KiB here, and the space of a dropped hold takes up to half a second to return.
+		growing.appendAtInterval(50*time.Millisecond, "the margin is passed", func() bool { return growing.measureLogBytes() >= 2<<20 })
 		growing.appendUntilSize(3 << 20)
 		c.require(held.findMember(c.n6).State == topology.StateNeedsResync, "the large hold was not dropped")
 		c.require(c.findMember(c.n6).State == topology.StateActive, "the small hold of the default log was dropped")
