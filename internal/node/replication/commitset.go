@@ -77,7 +77,10 @@ func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 		if slices.Contains(current, process) {
 			continue
 		}
-		if s := p.findStandby(process.Member); s.ack.Durable.Position < max(p.node.saved.Position, p.markerEnd) {
+		s := p.findStandby(process.Member)
+		// The partition that has stalled a member may have silenced the candidate a moment later. Its next acknowledgement repeats this review.
+		isSilent := now.Sub(s.ackedAt) > p.node.getPolicy().SyncTimeout/2
+		if isSilent || s.ack.Durable.Position < max(p.node.saved.Position, p.markerEnd) {
 			return
 		}
 	}

@@ -214,7 +214,7 @@ func (n *Node) GetTickInterval() time.Duration {
 	switch f := &n.follower; {
 	case n.period != nil:
 		return n.getQuiescentTickInterval()
-	case n.primary != nil && (n.isCrowded() && n.primary.hasOnlyRoutineWork() || n.primary.hasNoWork()):
+	case n.primary != nil && !n.hasShortSyncTimeout() && (n.isCrowded() && n.primary.hasOnlyRoutineWork() || n.primary.hasNoWork()):
 		return IdleTickInterval
 	case n.primary != nil:
 		return TickInterval

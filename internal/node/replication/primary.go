@@ -144,6 +144,7 @@ func (p *primary) tick(now time.Time) {
 		s.maintainLink(now)
 	}
 	p.scheduleShipping(now)
+	p.probeAwaitedStandbys(now)
 	p.reviewCommitSet(now)
 	p.barriers.RefuseExpired(now, p.node.self.Name, p.term)
 }

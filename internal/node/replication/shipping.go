@@ -63,6 +63,23 @@ func (p *primary) scheduleShipping(now time.Time) {
 	}
 }
 
+// probeAwaitedStandbys sends the extra heartbeats without which an idle standby would exceed a short sync_timeout.
+func (p *primary) probeAwaitedStandbys(now time.Time) {
+	if !p.node.hasShortSyncTimeout() {
+		return
+	}
+	for _, s := range p.standbys {
+		if s.attached && s.isAwaited && now.Sub(s.shippedAt) >= p.node.getPolicy().SyncTimeout/4 {
+			s.link.markDue()
+		}
+	}
+}
+
+// hasShortSyncTimeout reports whether the usual heartbeats, which wait for a slot and a tick, are too rare for sync_timeout.
+func (n *Node) hasShortSyncTimeout() bool {
+	return n.getPolicy().SyncTimeout < heartbeatInterval+2*IdleTickInterval
+}
+
 // useSlot returns false if s is fed in slots and has nothing to be sent.
 func (p *primary) useSlot(now time.Time, s *standby) (isUsed bool) {
 	saved := p.node.saved.Position
