@@ -36,6 +36,8 @@ A refusal wastes all that the producer sent after that append, so the Go client 
 
 - **The network scheduler takes a queue that commits keep full for a longer path**, and grants asynchronous standbys their share: 48 to 58% of the capacity was saved. The primary now ships nothing
   outside the wait set while every link has a queue. Acknowledgements arrive in bursts, so it needs the highest delay between two ticks, not the last.
+  A pause of the primary delays every link too, so a round trip that spans a late tick does not count. With a starved commit set, the worst lag of 60 seeds was 2.2 s
+  without that rule, 2.0 s when it covered only pauses of 100 ms, and 1.6 s with it, the same as when no standby is ever held back.
 - **The journal writes each byte twice.** On disks of 3 MB/s, 1.2 to 1.4 MB/s were saved with it and 2.2 MB/s without, in one run each. The rest probably goes to the zeros of a growing ring; that was not traced.
 - **Changes get pauses, not a lower rate.** A rate measured during a stall is near zero, and would outlast its cause. A pause in proportion to the last window shrinks by itself.
 - **The attached receiver was refused** when other writers had filled the host's buffers, or its log's share of them, and so were fences and retries. It now overdraws the budget, since it bounds itself.

@@ -115,7 +115,7 @@ func (p *primary) reviewNetwork(now time.Time) {
 		if s.peakLinkDelay-s.roundTrip >= fullNetworkDelay || isLate && s.peakLinkDelay >= fullNetworkDelay {
 			s.linkQueuedAt = now
 		}
-		s.peakLinkDelay = s.linkDelay
+		s.peakLinkDelay = s.networkDelay
 		isFull = isFull && (!s.attached || now.Sub(s.linkQueuedAt) < lifetime)
 	}
 	if isFull && (isLate || p.window.IsBusy()) {

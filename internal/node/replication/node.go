@@ -31,6 +31,8 @@ const (
 	// localPauseThreshold is the gap between ticks, or the duration of a flush,
 	// from which the node attributes a silent peer to its own delay.
 	localPauseThreshold = 100 * time.Millisecond
+	// maxTickDelay is by how much a tick may exceed GetTickInterval in a process that keeps running.
+	maxTickDelay = localPauseThreshold - IdleTickInterval
 )
 
 // Options configures a Node.
@@ -130,7 +132,9 @@ type Node struct {
 	startedAt time.Time
 	tickedAt  time.Time
 	// resumedAt is when this process was last itself paused.
-	resumedAt          time.Time
+	resumedAt time.Time
+	// lateTickAt is the last tick for which isTickLate was true.
+	lateTickAt         time.Time
 	savedPointInterval time.Duration
 	maintenance        maintenanceState
 	receiverCount      int
@@ -237,7 +241,21 @@ func (n *Node) detectLocalPause(now time.Time) {
 	if now.Sub(n.tickedAt) > localPauseThreshold {
 		n.resumedAt = now
 	}
+	if n.isTickLate(now) {
+		n.lateTickAt = now
+	}
 	n.tickedAt = now
+}
+
+// isTickLate shows pauses that are too short to excuse a peer's silence, but distort a round trip.
+func (n *Node) isTickLate(now time.Time) bool {
+	excess := now.Sub(n.tickedAt) - maxTickDelay
+	return excess > TickInterval && excess > n.GetTickInterval()
+}
+
+// wasPausedSince includes a pause that no tick has detected yet.
+func (n *Node) wasPausedSince(now, since time.Time) bool {
+	return n.lateTickAt.After(since) || n.isTickLate(now)
 }
 
 // GetConfiguration returns the newest record of the log that the node knows, or nil.

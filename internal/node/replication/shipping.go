@@ -32,7 +32,9 @@ type shippingState struct {
 	priority   traffic.Priority
 	// linkQueuedAt is when reviewNetwork last saw a queue on the link.
 	linkQueuedAt time.Time
-	// peakLinkDelay is the highest linkDelay since that review. Answers arrive in bursts, and the last has waited least.
+	// networkDelay is linkDelay, or roundTrip if the answer may have waited for this process to run.
+	networkDelay time.Duration
+	// peakLinkDelay is the highest networkDelay since that review. Answers arrive in bursts, and the last has waited least.
 	peakLinkDelay time.Duration
 }
 

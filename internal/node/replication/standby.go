@@ -200,7 +200,11 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 func (s *standby) measureLinkDelay(arrivedAt time.Time, ack *wire.Ack) {
 	// Queues only add to a sample, so low ones are trusted more.
 	s.linkDelay = max(0, arrivedAt.Sub(s.node.getStampTime(ack.Echo))-ack.EchoDelay)
-	s.peakLinkDelay = max(s.peakLinkDelay, s.linkDelay)
+	s.networkDelay = s.linkDelay
+	if s.node.wasPausedSince(arrivedAt, s.node.getStampTime(ack.Echo)) {
+		s.networkDelay = s.roundTrip
+	}
+	s.peakLinkDelay = max(s.peakLinkDelay, s.networkDelay)
 	s.roundTrip = min(s.linkDelay, s.roundTrip+s.roundTrip/64+time.Microsecond)
 	if s.linkDelay >= s.roundTrip+minLinkDelay {
 		s.delayedAt = arrivedAt
