@@ -308,6 +308,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
 - [The copy of a large batch timed out although its source was sending](bugs/bug-large-batch-times-out.md)
 - [Nodes released an idle log on a stale listing](bugs/bug-idle-log-released-on-a-stale-listing.md)
+- [An override gave up an epoch that a running node had](bugs/bug-report-overtakes-a-nodes-record.md)
 - [A test took a lagging standby for a failure](bugs/bug-test-took-a-lagging-standby-for-a-failure.md)
 - [A hung S3 fault blocked a test's cleanup](bugs/bug-hung-s3-fault-blocks-the-test-cleanup.md)
 - [A node released the last copy after a read of its object had failed](bugs/bug-last-copy-released-after-failed-read.md)
