@@ -534,6 +534,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bugs/bug-witness-exits-with-zero.md)
 - [A new site cost each log its spare while another site was down](bugs/bug-new-site-removes-spare.md)
 - [Counts that named a removed site drew false warnings](bugs/bug-removed-site-false-weakness.md)
+- [A stored recovery plan deposed a primary that had returned](bugs/bug-stale-recovery-plan.md)
 - [A truncated segment returned from the journal, and the log opened empty](bugs/bug-truncated-segment-returns-from-the-journal.md)
 - [A second start took inferred terms for exact ones](bugs/bug-second-start-trusts-inferred-terms.md)
 - [One wrong read of the journal cut off a log's last flush](bugs/bug-transient-read-of-a-shared-page.md)

@@ -15,12 +15,13 @@ without writes, because too few replicas remained for `sync_standbys`. The packa
 
 The client has every replica's report from the two requests for each process that `status` makes, and calls `ChooseBestLog`, as the witnesses do.
 A log gets an override only if the witnesses ask for one, and the client's reports do not show a way without loss either. The change names the epoch, the appointee
-and its end, so the witnesses refuse it if anything better has appeared. The client therefore need not be right for the override to be safe, and a plan can be stored in a file.
+and its end, so the witnesses refuse it if anything better has appeared. That does not cover a primary or a standby that returns without a new epoch, so the command [plans again before it commits](bugs/bug-stale-recovery-plan.md).
 
 201 logs whose site was frozen took 32 s from the command to writes in all, with 14 processes on three busy cores. Each poll of the plan waits 5 s for a frozen site.
 That timeout is long on purpose: a busy survivor that missed it would lower `sync_standbys` needlessly.
 
-The plan lowers `sync_standbys`, and keeps the lost members, whose disks have the only copy of the lost records. It also covers a log that has a primary
+The plan lowers `sync_standbys`, and removes none of the lost members, whose disks have the only copy of the lost records. The planner then shrinks an `auto` log to the lower count:
+an independent model tester saw it drop two of four, the former primary among them, and found the lost record in the quarantines of the other two. It also covers a log that has a primary
 and too few standbys, so a repetition finishes an interrupted run. It never lowers `sync_sites`, which is a promise that the operator has chosen.
 
 A first version pinned the lowering to the override's epoch. The appointee records its baseline in an epoch of its own within 50 ms, so only a log's first change is pinned.

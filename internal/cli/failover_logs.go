@@ -54,6 +54,11 @@ func runRecovery(command *cobra.Command, cluster *admin.Client, flags *changeFla
 		if err := confirmPlan(command); err != nil {
 			return err
 		}
+		current, err := planRecovery(command, cluster, kind)
+		if err != nil {
+			return withExitStatus(exitRefused, err)
+		}
+		plan.RestrictTo(current)
 	}
 	commitErr := cluster.ExecuteRecovery(command.Context(), plan, flags.reason)
 	waitErr := awaitRecovery(command, cluster, flags, plan)
@@ -68,14 +73,18 @@ func runRecovery(command *cobra.Command, cluster *admin.Client, flags *changeFla
 		printReport(command, plan, func(output io.Writer) { writeRecoveryResult(output, plan) }))
 }
 
+func planRecovery(command *cobra.Command, cluster *admin.Client, kind topology.Kind) (*admin.RecoveryPlan, error) {
+	replyTimeout := cluster.ReplyTimeout
+	cluster.ReplyTimeout = planReplyTimeout
+	defer func() { cluster.ReplyTimeout = replyTimeout }()
+	return cluster.PlanRecovery(command.Context(), getLogName(command), kind)
+}
+
 func getRecoveryPlan(command *cobra.Command, cluster *admin.Client, kind topology.Kind, planPath string) (*admin.RecoveryPlan, error) {
 	if command.Flags().Changed("plan") {
 		return loadRecoveryPlan(command, cluster, kind, planPath)
 	}
-	replyTimeout := cluster.ReplyTimeout
-	cluster.ReplyTimeout = planReplyTimeout
-	plan, err := cluster.PlanRecovery(command.Context(), getLogName(command), kind)
-	cluster.ReplyTimeout = replyTimeout
+	plan, err := planRecovery(command, cluster, kind)
 	if err != nil {
 		return nil, err
 	}
@@ -250,5 +259,5 @@ func writeRecoveryResult(output io.Writer, plan *admin.RecoveryPlan) {
 				sanitizeText(log.Name), log.PreviousSyncStandbys)
 		}
 	}
-	fmt.Fprintf(output, "Done: %d of the plan's %d log(s) accept writes\n", recoveredCount, len(plan.Logs))
+	fmt.Fprintf(output, "Done: recovered %d of the plan's %d log(s)\n", recoveredCount, len(plan.Logs))
 }

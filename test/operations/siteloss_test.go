@@ -86,3 +86,25 @@ func expectStalePlanToChangeNothing(t *testing.T, cluster *clustertest.Cluster, 
 	result = cluster.Run("", "failover", "--allow-data-loss", "--log", "*", "--plan", "empty.json", "--yes")
 	require.Equal(t, "the exit status for a file that is no plan", result.Status, 3)
 }
+
+func TestStoredRecoveryPlanSparesAPrimaryThatHasReturned(t *testing.T) {
+	t.Parallel()
+	description := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 1}, {Name: "east", NodeCount: 1, WitnessCount: 3}})
+	description.Policy.SyncStandbys = 0
+	cluster := startCluster(t, description)
+	cluster.MustRun("replicated\n", "append")
+	awaitReplication(cluster)
+	cluster.Must(cluster.Pause("main"))
+	plan := cluster.MustRun("", "failover", "--allow-data-loss", "--log", "*", "--dry-run", "--json")
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.GetDirectory(), "plan.json"), []byte(plan), 0o600))
+
+	cluster.MustRun("", "dev", "partition", "main", "--directory", cluster.GetDirectory())
+	cluster.Must(cluster.Resume("main"))
+	cluster.MustRun("saved after the plan\n", "append")
+	result := cluster.Run("", "failover", "--allow-data-loss", "--log", "*", "--plan", "plan.json", "--yes")
+	if result.Status == 0 || !strings.Contains(result.Stderr, "1 log(s) were not recovered") {
+		t.Errorf("a plan from before the return of the primary has the result %v", result)
+	}
+	cluster.Heal()
+	require.Equal(t, "the records", cluster.MustRun("", "read"), "replicated\nsaved after the plan\n")
+}

@@ -204,12 +204,43 @@ func planOverride(status *Status, kind topology.Kind, requestedAt time.Time) (*P
 	return planned, nil
 }
 
-// ExecuteRecovery commits plan, and nothing that it does not list. It sets the Error of each log that fails, and returns those errors.
+// RestrictTo sets the Error of each log for which p goes further than current, a plan that was made after the confirmation of p.
+// The epoch cannot show that, because a site that returns with its processes changes none.
+func (p *RecoveryPlan) RestrictTo(current *RecoveryPlan) {
+	needs, blockers := map[string]*LogRecovery{}, map[string]string{}
+	for index := range current.Logs {
+		needs[current.Logs[index].Name] = &current.Logs[index]
+	}
+	for _, log := range current.Blocked {
+		blockers[log.Name] = log.Reason
+	}
+	for index := range p.Logs {
+		log := &p.Logs[index]
+		switch needed := needs[log.Name]; {
+		case needed == nil:
+			log.Error = cmp.Or(blockers[log.Name], "it accepts writes without this plan, or was deleted")
+		case needed.LogID != log.LogID:
+			log.Error = fmt.Sprintf("the plan has log_id %d, but the log of that name has %d", log.LogID, needed.LogID)
+		case log.Override != nil && needed.Override == nil:
+			log.Error = "it has a primary, and needs no override"
+		case log.SyncStandbys != nil && (needed.SyncStandbys == nil || *needed.SyncStandbys > *log.SyncStandbys):
+			log.Error = fmt.Sprintf("the plan lowers sync_standbys to %d, but more standbys run now", *log.SyncStandbys)
+		case log.Override != nil && needed.Override.KnownSavedOffset > max(log.Override.KnownSavedOffset, needed.Override.EndOffset):
+			log.Error = fmt.Sprintf("the plan has known_saved_offset %d, but offset %d is now known to be saved",
+				log.Override.KnownSavedOffset, needed.Override.KnownSavedOffset)
+		}
+	}
+}
+
+// ExecuteRecovery commits the logs of plan that have no Error. It sets the Error of each log that fails, and returns those errors.
 func (c *Client) ExecuteRecovery(ctx context.Context, plan *RecoveryPlan, reason string) error {
 	failures := make([]error, len(plan.Logs))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRecoveries)
 	for index := range plan.Logs {
+		if plan.Logs[index].Error != "" {
+			continue
+		}
 		group.Go(func() error {
 			recovery := &plan.Logs[index]
 			failures[index] = c.ForLogID(recovery.Name, recovery.LogID).recoverLog(ctx, recovery, plan.Kind, reason)

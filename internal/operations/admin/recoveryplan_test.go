@@ -42,6 +42,28 @@ func TestRecoveryPlanForcesNoLogThatHasAnotherWay(t *testing.T) {
 	}
 }
 
+func TestConfirmedRecoveryPlanGoesNoFurtherThanACurrentOne(t *testing.T) {
+	planSiteLoss := func() *RecoveryPlan { return planWithout(newFakeCluster(t), time.Now(), "main-1", "main-2", "main-3") }
+	for expected, change := range map[string]func(current *RecoveryPlan){
+		"but it still runs":     func(current *RecoveryPlan) { *current = *planWithout(newFakeCluster(t), time.Now()) },
+		"without this plan":     func(current *RecoveryPlan) { current.Logs = nil },
+		"the plan has log_id":   func(current *RecoveryPlan) { current.Logs[0].LogID++ },
+		"needs no override":     func(current *RecoveryPlan) { current.Logs[0].Override = nil },
+		"more standbys run now": func(current *RecoveryPlan) { current.Logs[0].SyncStandbys = nil },
+		"now known to be saved": func(current *RecoveryPlan) { current.Logs[0].Override.KnownSavedOffset++ },
+	} {
+		confirmed, current := planSiteLoss(), planSiteLoss()
+		confirmed.RestrictTo(current)
+		expectEqual(t, "the error under an equal plan", "", confirmed.Logs[0].Error)
+		change(current)
+		confirmed.RestrictTo(current)
+		if err := new(Client).ExecuteRecovery(t.Context(), confirmed, ""); err != nil {
+			t.Errorf("a log with an Error was submitted: %v", err)
+		}
+		expectContains(t, confirmed.Logs[0].Error, expected)
+	}
+}
+
 func TestRecoveryPlanKeepsSyncSites(t *testing.T) {
 	cluster := newFakeCluster(t)
 	cluster.configuration.Policy.SyncSites = 2
