@@ -230,6 +230,8 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A snapshot above one frame admitted no witness](bugs/bug-snapshot-exceeds-a-frame.md)
 - [An override that was confirmed as a recovery appointed a primary](bugs/bug-override-appoints-without-a-plan.md)
 - [Queued ticks made each round of a busy node longer than the last](bugs/bug-ticks-pile-up.md)
+- [A primary whose ticks were all late never noticed a silent standby](bugs/bug-late-ticks-hide-silence.md)
+- [A drain waited for the next periodic plan](bugs/bug-drain-waits-for-periodic-plan.md)
 - [A deleted suspect marker made a damaged object count as intact](bugs/bug-deleted-marker-ends-failure.md)
 - [A moment without free file descriptors could stop a node](bugs/bug-descriptor-shortage.md)
 - [A detached receiver's outdated exception makes the fence refuse](bugs/bug-detached-receiver-keeps-corrected-exception.md)

@@ -66,3 +66,9 @@ So `concurrent` is 4 to 18% slower. Part of that was seen before these changes, 
 - **Round trips, flush times and probation** are still each log's own. A closed connection already ends all its links at once, and the proposals share messages.
 - **An idle log with an archive** still ticks once a second. The staleness of its listing, which holds releases back, is found by those ticks.
 - A large record that commits wait for still delays the other logs' frames of over 64 KiB on its connection.
+
+## Check of the changed tests
+
+An independent model tester read them. `TestSendersShareOneCompression` needs its larger record, because smaller frames are no longer shared, and is as strict for those that are.
+The tests that replaced those of the send queue missed one case: with both bulk senders merged into one, they all passed. `TestLargeCommitOvertakesALargeFrameThatWaitsForGrants` covers it,
+and `TestTicksOfARoundStopAtABudgetThatGrowsWithTheirWait` covers the tick budget. Each fails with its mechanism removed.

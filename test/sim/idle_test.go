@@ -66,3 +66,51 @@ func TestCrowdedHostShipsWithItsHeartbeatsAndStillReplacesAFrozenStandby(t *test
 		frozen.resumeProcess()
 	})
 }
+
+// The host itself runs without a pause, as when its tick budget is exhausted.
+func TestPrimaryWithLateTicksDetectsThatItIsCutOff(t *testing.T) {
+	for _, tickDelay := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond} {
+		t.Run(tickDelay.String(), func(t *testing.T) {
+			runScenario(t, func(p *parameters) { useAutomaticSwitchover(p); p.isCrowded = true }, func(c *scenario) {
+				c.stopRequests()
+				c.runFor(100 * time.Millisecond)
+				primary, epoch := c.n1.getNode(), c.getNewest().Epoch
+				primary.tickDelay = tickDelay
+				for end := c.now + 3*time.Second; c.now < end; c.runFor(50 * time.Millisecond) {
+					primary.runStep(func() { primary.core.Wake(primary.readClock()) })
+					c.require(primary.getStatus().Primary.Writable, "late heartbeats have blocked writes")
+				}
+				c.require(c.getNewest().Epoch == epoch, "late heartbeats have caused epoch %d", c.getNewest().Epoch)
+
+				c.isLoadEnabled = true
+				c.waitForWrites()
+				cutOffAt := c.now
+				heal := c.cutOffFromNodes(c.n1)
+				c.waitFor("the primary is not writable", func() bool {
+					status := primary.getStatus().Primary
+					return status == nil || !status.Writable
+				})
+				maxDuration := c.policy.SyncTimeout + 3*(tickDelay+replication.IdleTickInterval)
+				c.require(c.now-cutOffAt <= maxDuration, "the primary was writable for %v, expected at most %v", c.now-cutOffAt, maxDuration)
+				c.waitFor("a standby has taken over", func() bool { return c.getPrimaryHost() != c.n1 })
+				heal()
+				primary.tickDelay = 0
+			})
+		})
+	}
+}
+
+func TestDrainOfALogThatOnlyGrowsWaitsForNoPeriodicPlan(t *testing.T) {
+	configure := func(p *parameters) { useSteadyLoad(p); p.policy.SegmentBytes, p.policy.History.Bytes = 16<<20, 64<<20 }
+	runScenario(t, configure, func(c *scenario) {
+		for range 3 {
+			c.runFor(2300 * time.Millisecond)
+			since, primary := c.now, c.getPrimaryHost()
+			primary.terminateProcess(func() {})
+			c.waitFor("the switchover has a target", func() bool { return c.getNewest().SwitchoverTarget != 0 })
+			c.require(c.now-since <= 400*time.Millisecond, "%s offered its role after %v", primary, c.now-since)
+			c.waitFor("the process has ended", func() bool { return !primary.isRunning() })
+			primary.startProcess()
+		}
+	})
+}

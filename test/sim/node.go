@@ -32,7 +32,8 @@ type nodeShell struct {
 	ready            replication.Ready
 	fetchers         []*fetcher
 	hasIdentityError bool
-	sinceTick        time.Duration
+	// tickDelay is how long each tick waits behind those of the host's other replicas.
+	sinceTick, tickDelay time.Duration
 	nodeObservation
 	chargeObservation
 	// unansweredCount is the number of submitted appends that have no result yet.
@@ -100,7 +101,7 @@ func (n *nodeShell) getDisk() *diskLog { return n.replica.getDisk() }
 
 // tick skips ticks while the node is idle, as package node does.
 func (n *nodeShell) tick() {
-	if n.sinceTick += replication.TickInterval; n.sinceTick >= n.core.GetTickInterval() && !n.isStopped {
+	if n.sinceTick += replication.TickInterval; n.sinceTick-n.tickDelay >= n.core.GetTickInterval() && !n.isStopped {
 		n.sinceTick = 0
 		n.hostCore.TickReplica(n.readClock(), n.opened)
 		n.checkState()

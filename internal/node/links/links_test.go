@@ -363,6 +363,21 @@ func TestLargeFrameThatWaitsForGrantsDelaysNoOtherLog(t *testing.T) {
 	acceptor.requireEvents(0, fmt.Sprint(batchBytes, " bytes"))
 }
 
+func TestLargeCommitOvertakesALargeFrameThatWaitsForGrants(t *testing.T) {
+	dialer, acceptor := startHosts(t)
+	granted, awaited := dialer.dial(0, acceptor), dialer.dial(0, acceptor)
+	dialer.send(awaited, 0)
+	acceptor.requireEvents(0, "0")
+	batchBytes, resume := startPausedFrame(dialer, acceptor, granted)
+	dialer.call(func(now time.Time) {
+		limit := getChannel(granted).frame.Limit
+		dialer.Send(now, &replication.Frame{Link: awaited, Cursor: limit - ids.Position(batchBytes), Limit: limit})
+	})
+	acceptor.requireEvents(0, fmt.Sprint(batchBytes, " bytes"))
+	resume()
+	acceptor.requireEvents(0, fmt.Sprint(batchBytes, " bytes"))
+}
+
 func TestLinkThatClosesBetweenPartsLeavesTheConnection(t *testing.T) {
 	dialer, acceptor := startHosts(t)
 	large, small := dialer.dial(0, acceptor), dialer.dial(1, acceptor)

@@ -131,8 +131,8 @@ type Node struct {
 
 	startedAt time.Time
 	tickedAt  time.Time
-	// resumedAt is when this process was last itself paused.
-	resumedAt time.Time
+	// resumedAt is when this process was last itself paused. pausedAt starts the last gap between ticks that counted as a pause.
+	resumedAt, pausedAt time.Time
 	// lateTickAt is the last tick for which isTickLate was true.
 	lateTickAt         time.Time
 	savedPointInterval time.Duration
@@ -239,7 +239,7 @@ func (n *Node) HasOnlyDeferrableWork() bool {
 
 func (n *Node) detectLocalPause(now time.Time) {
 	if now.Sub(n.tickedAt) > localPauseThreshold {
-		n.resumedAt = now
+		n.pausedAt, n.resumedAt = n.tickedAt, now
 	}
 	if n.isTickLate(now) {
 		n.lateTickAt = now

@@ -111,10 +111,10 @@ func (n *Node) isSteady(now time.Time) bool {
 	if p == nil {
 		return n.follower.link != nil && n.follower.offer.To == 0
 	}
-	return p.refusal == nil && !p.switchover.IsPending() && p.kindGuard.GetPendingKind() == topology.LogKindUnknown &&
+	return !n.isDraining && p.refusal == nil && !p.switchover.IsPending() && p.kindGuard.GetPendingKind() == topology.LogKindUnknown &&
 		!p.hasMaintenanceChange && p.planner.IsStable() && !slices.ContainsFunc(p.standbys, func(s *standby) bool {
 		return !p.isCaughtUp(s) || s.member.State != topology.StateActive || s.member.Retiring || s.ack.Impaired ||
-			n.getSpaceLevel(s.ack.FreeBytes) < maxSpaceLevel
+			s.ack.IsDraining && s.isAwaited || n.getSpaceLevel(s.ack.FreeBytes) < maxSpaceLevel
 	})
 }
 

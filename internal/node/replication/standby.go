@@ -232,7 +232,20 @@ func (s *standby) isFedAtOnce() bool { return s.isAwaited || s.isWarm }
 // measureStall returns how long the standby has made no progress while this
 // process was itself running, and not stalled with it.
 func (s *standby) measureStall(now time.Time) time.Duration {
-	return now.Sub(findLatest(findLatest(s.progressedAt, s.sharedStallAt), s.node.resumedAt))
+	return s.measureSilence(now, findLatest(s.progressedAt, s.sharedStallAt))
+}
+
+// measureSilence returns the time from since until now, without what a pause of this process explains. On a busy host
+// each tick may be late, so a late tick alone does not excuse a standby that had exceeded sync_timeout before it.
+func (s *standby) measureSilence(now, since time.Time) time.Duration {
+	node := s.node
+	if s.attached && node.monitor != nil {
+		start := findLatest(since, node.monitor.GetResumeTime(now))
+		if node.pausedAt.Sub(start) > node.getPolicy().SyncTimeout {
+			return now.Sub(start)
+		}
+	}
+	return now.Sub(findLatest(since, node.resumedAt))
 }
 
 // discountSharedStall runs at each tick. While a local write is slow, the standbys may wait for the same

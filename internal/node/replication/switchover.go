@@ -99,5 +99,5 @@ func (p *primary) chooseUnreachableSuccessor(now time.Time) *standby {
 
 // isResponsive reports whether the standby still answers, however slow its disk is.
 func (s *standby) isResponsive(now time.Time) bool {
-	return s.attached && now.Sub(findLatest(s.ackedAt, s.node.resumedAt)) < max(2*keepaliveInterval, s.node.getPolicy().SyncTimeout)
+	return s.attached && s.measureSilence(now, s.ackedAt) < max(2*keepaliveInterval, s.node.getPolicy().SyncTimeout)
 }
