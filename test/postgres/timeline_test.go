@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -221,6 +222,19 @@ func TestPostgresPaddingThatDiffersIsNoDivergence(t *testing.T) {
 	primary.execute("INSERT INTO commits VALUES (2)")
 }
 
+// takeBackupWithAllWAL repeats a backup of an idle server until the receiver's marker, which its checkpoint causes, precedes its end.
+func (s *server) takeBackupWithAllWAL(name string) {
+	s.t.Helper()
+	const nextID, longPageHeaderBytes = "pg_snapshot_xmax(pg_current_snapshot())", "40"
+	require.WaitUntil(s.t, clustertest.Timeout, "no WAL follows the backup", func() bool {
+		require.NoError(s.t, os.RemoveAll(filepath.Join(s.installation.directory, name)))
+		previousID := s.getValue("SELECT " + nextID + "::text")
+		s.takeBackup(name, "--wal-method=stream")
+		s.awaitCondition(nextID + " > '" + previousID + "'")
+		return s.getValue("SELECT (pg_walfile_name_offset(pg_current_wal_insert_lsn())).file_offset::text") == longPageHeaderBytes
+	})
+}
+
 func TestPostgresCopyDoesNotDisplaceTheDatabase(t *testing.T) {
 	t.Parallel()
 	for name, startCopy := range map[string]func(*fixture) *server{
@@ -233,7 +247,7 @@ func TestPostgresCopyDoesNotDisplaceTheDatabase(t *testing.T) {
 			primary, receiver := f.startPrimary(quietSetting)
 			resume := primary.suspendBackgroundWriter()
 			primary.execute("INSERT INTO commits VALUES (1)")
-			primary.takeBackup("backup", "--wal-method=stream")
+			primary.takeBackupWithAllWAL("backup")
 			primary.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE write_lsn = pg_current_wal_lsn()")
 			duplicate := startCopy(f).awaitWritable()
 			duplicate.execute("DELETE FROM commits")
