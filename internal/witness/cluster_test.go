@@ -67,6 +67,8 @@ type cluster struct {
 	// blocked holds the [from, to] pairs whose messages are dropped.
 	blocked          map[[2]string]bool
 	faultProbability float64
+	// recordDelay is added to each record that a data node sends, so that its reports overtake it.
+	recordDelay time.Duration
 	// committed is the first configuration that anyone saw for each epoch.
 	committed map[ids.Epoch]*topology.View
 	newest    *topology.View
@@ -227,6 +229,8 @@ func (c *cluster) sendControl(from *host, endpoint wire.Endpoint, control *wire.
 	latency := (siteOffsets[from.site] - siteOffsets[to.site]).Abs() + 100*time.Microsecond + max(0, from.flushEnd.Sub(c.now))
 	if from.core != nil {
 		latency += to.inboundDelay
+	} else if control.Announce != nil {
+		latency += c.recordDelay
 	}
 	encoded, sender := encodeJSON(control), from.core
 	c.messageBytes += len(encoded)

@@ -47,7 +47,14 @@ func (c *Core) Step(now time.Time, from wire.Peer, control *wire.Control) error 
 // stepAll is Step for the messages that have waited. The mergeable ones are one event, so a round is evaluated once for all its
 // replies, and a backlog lowers the cost of each message. With an event for each, Raft's messages would wait behind all of them.
 func (c *Core) stepAll(now time.Time, deliveries ...*delivery) error {
-	merged, separate := partitionDeliveries(deliveries)
+	var merged, separate []*delivery
+	for _, received := range deliveries {
+		if received.isMergeable() {
+			merged = append(merged, received)
+		} else {
+			separate = append(separate, received)
+		}
+	}
 	if len(merged) > 0 {
 		c.runDeliveries(now, merged...)
 	}
@@ -55,20 +62,6 @@ func (c *Core) stepAll(now time.Time, deliveries ...*delivery) error {
 		c.runDeliveries(now, received)
 	}
 	return c.fatalError
-}
-
-// partitionDeliveries keeps the order of each data node's messages. A report that overtook the record
-// which its node sent first would complete a round without the epochs that the witnesses have lost.
-func partitionDeliveries(deliveries []*delivery) (merged, separate []*delivery) {
-	hasSeparate := map[string]bool{}
-	for _, received := range deliveries {
-		if received.isMergeable() && (received.from.IsWitness || !hasSeparate[received.from.Name]) {
-			merged = append(merged, received)
-		} else {
-			separate, hasSeparate[received.from.Name] = append(separate, received), true
-		}
-	}
-	return merged, separate
 }
 
 func (c *Core) runDeliveries(now time.Time, deliveries ...*delivery) {

@@ -216,3 +216,14 @@ func TestFirstAppointmentAfterAnUpgradeOutranksWhatAnEarlierOverrideLost(t *test
 		require.Equal(t, "whether the forced term exceeds the lost terms of "+holder, c.newest.ForcedTerm > 10_000_000, true)
 	}
 }
+
+func TestOverrideAwaitsTheRecordThatAReportHasOvertaken(t *testing.T) {
+	c := newHealthyCluster(t, 1)
+	restore := c.saveWitnessImages()
+	expected := c.commitJSON("w1", `{"kind": "set_policy", "key": "max_record_bytes", "value": "1000"}`).Policy.MaxRecordBytes
+	c.runFor(time.Second)
+	restore()
+	c.waitUntil("the witnesses halt", 10*time.Second, func() bool { return c.hosts["w1"].core.GetStatus().Halted })
+	c.recordDelay = 300 * time.Millisecond
+	require.Equal(t, "max_record_bytes", c.commitJSON("w1", `{"kind": "allow_data_loss"}`).Policy.MaxRecordBytes, expected)
+}

@@ -143,10 +143,27 @@ func (c *Core) sendRoundRequests(active *round) {
 }
 
 func (c *Core) probeMember(active *round, member *topology.Member) {
-	if active.log == ids.DefaultLog && c.replica.Halt != nil && active.reports[member.Name].Process.Boot == "" {
+	report, hasReported := active.reports[member.Name]
+	if active.log == ids.DefaultLog && c.replica.Halt != nil && (!hasReported || c.lacksRecordOf(active, report)) {
 		c.options.Send(getMemberEndpoint(member), newPoll(min(active.epoch, c.replica.Halt.Epoch-1), wire.Nonce{}))
 	}
 	c.outbox.addProbe(getMemberEndpoint(member), active.nonce, active.log)
+}
+
+// lacksRecordOf reports whether the node of report has a lost epoch whose record has yet to arrive. Reports overtake records.
+func (c *Core) lacksRecordOf(active *round, report topology.Report) bool {
+	halted, received := c.replica.Halt, active.nodeConfiguration
+	return active.log == ids.DefaultLog && halted != nil && report.Epoch >= halted.Epoch && (received == nil || received.Epoch < report.Epoch)
+}
+
+// lacksReportedRecord is lacksRecordOf for any node.
+func (c *Core) lacksReportedRecord(active *round) bool {
+	for _, report := range active.reports {
+		if c.lacksRecordOf(active, report) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Core) listProbedMembers(active *round) []*topology.Member {

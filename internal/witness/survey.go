@@ -59,7 +59,7 @@ func (c *Core) surveyCluster(pending *submission, current *topology.View) bool {
 		c.widenRound(active)
 		return c.hasElapsed(active.since, reportTimeout)
 	}
-	if !c.isRoundComplete(active) {
+	if !c.isRoundComplete(active) || c.lacksReportedRecord(active) && !c.hasElapsed(active.firstSince, refusalTimeout) {
 		return false
 	}
 	if !change.Kind.IsOverride() || c.hasAllReports(active) && c.hasAllVotes(active) || c.hasElapsed(active.firstSince, refusalTimeout) {
