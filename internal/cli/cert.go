@@ -82,9 +82,11 @@ func consultCluster(command *cobra.Command, issuer *provision.Issuer) error {
 	client := admin.NewClientWithCredentials(clientContext, credentials)
 	defer client.Close()
 	status, err := client.GetStatus(command.Context())
-	// A few failures may be what this command is to repair, unless a move to another authority is under way.
+	// A few failures may be what this command is to repair, unless a move to an external authority is under way.
+	// In a rotation they are processes that lack the new files, which `authority rotate` lists or skips.
 	names, answerCount := admin.ListDistrustful(status, err)
-	if issuer.CanSign() && (len(names) > answerCount || len(names) > 0 && issuer.HasSeveralRoots()) {
+	isMoving := issuer.HasSeveralRoots() && issuer.GetRotationStep() == provision.RotationNone
+	if issuer.CanSign() && (len(names) > answerCount || len(names) > 0 && isMoving) {
 		slices.Sort(names)
 		return issuer.RefuseAuthority("the TLS handshake with a new certificate failed at " + strings.Join(names, ", "))
 	}

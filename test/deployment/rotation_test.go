@@ -13,10 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/operations/provision"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -93,6 +95,31 @@ func TestAuthorityIsReplacedUnderLoad(t *testing.T) {
 	issued = strings.TrimSpace(cluster.MustRun("", "cert", "issue", "--role", "reader", "later"))
 	deploy()
 	require.Equal(t, "term", cluster.GetStatus().Term, term)
+}
+
+func TestRotationFinishesWithoutASkippedProcessThatRuns(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.NewStableTopology())
+	const skipped = "east-1"
+	// The node reads a copy of its tls directory, which no step replaces.
+	process, err := config.LoadProcess(cluster.GetConfigPath(skipped))
+	require.NoError(t, err)
+	directory := filepath.Join(filepath.Dir(copyBundle(t, filepath.Dir(process.TLS.Key))), "tls")
+	for _, path := range []*string{&process.TLS.Authority, &process.TLS.Certificate, &process.TLS.Key} {
+		*path = filepath.Join(directory, filepath.Base(*path))
+	}
+	require.NoError(t, provision.WriteProcess(cluster.GetConfigPath(skipped), process))
+	cluster.Must(cluster.Kill(skipped))
+	cluster.Must(cluster.Start(skipped))
+	rotate := func(arguments ...string) func() clustertest.Result {
+		return func() clustertest.Result {
+			return cluster.Run("", append([]string{"authority", "rotate"}, arguments...)...)
+		}
+	}
+	waitForResult(t, rotate("trust"), 0, "rotate sign")
+	waitForResult(t, rotate("sign", "--skip", skipped), 0, "rotate finish")
+	waitForResult(t, rotate("finish"), 3, skipped+" (remote error: tls: bad certificate)")
+	waitForResult(t, rotate("finish", "--skip", skipped), 0, "Next step: none")
 }
 
 func TestCheckWarnsOfAClientsCertificateUntilItsHostHasAnother(t *testing.T) {
