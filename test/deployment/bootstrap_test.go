@@ -11,15 +11,15 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
-// startDisposable runs a bundle, and returns a function that kills it and empties its volume.
-func (w *workspace) startDisposable(role, name string) (destroy func()) {
+// startDisposable runs a bundle, and returns a function that kills it, and one that also empties its volume.
+func (w *workspace) startDisposable(role, name string) (kill, destroy func()) {
 	w.t.Helper()
 	command := exec.Command(clustertest.GetBinary(w.t), role, "--config", ".epochlog/"+name+"/config.toml")
 	command.Dir, command.SysProcAttr = w.directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(w.t, command.Start())
-	kill := func() { _, _ = command.Process.Kill(), command.Wait() }
+	kill = func() { _, _ = command.Process.Kill(), command.Wait() }
 	w.t.Cleanup(kill)
-	return func() {
+	return kill, func() {
 		kill()
 		w.runScript("rm -rf .epochlog/" + name + "/data/*")
 	}
@@ -37,10 +37,10 @@ func TestBootstrapStartsAClusterOnlyOnce(t *testing.T) {
 	unusedGenesis, err := os.ReadFile(genesisPath)
 	require.NoError(t, err)
 
-	destroyWitness := w.startDisposable("witness", "witness-1")
+	_, destroyWitness := w.startDisposable("witness", "witness-1")
 	waitForResult(t, run("bootstrap"), 3, "main-1 does not answer")
 	waitForResult(t, run("status"), 1, "needs `epochlog bootstrap`")
-	destroyNode := w.startDisposable("node", "main-1")
+	killNode, destroyNode := w.startDisposable("node", "main-1")
 	waitForResult(t, run("bootstrap", "--timeout", "1ns"), 1, "repeat this command")
 	interruptedGenesis, err := os.ReadFile(genesisPath)
 	require.NoError(t, err)
@@ -50,11 +50,17 @@ func TestBootstrapStartsAClusterOnlyOnce(t *testing.T) {
 
 	// An old copy of the file is refused while any process has data.
 	destroyWitness()
-	destroyWitness = w.startDisposable("witness", "witness-1")
+	_, destroyWitness = w.startDisposable("witness", "witness-1")
 	require.NoError(t, os.WriteFile(genesisPath, unusedGenesis, 0o600))
+	waitForResult(t, run("bootstrap"), 3, "main-1 has data of this cluster")
+	// A node that has lost only its metadata knows no configuration, but still has saved records.
+	killNode()
+	w.runScript("rm .epochlog/main-1/data/metadata")
+	killNode, _ = w.startDisposable("node", "main-1")
 	waitForResult(t, run("bootstrap"), 3, "main-1 has data of this cluster")
 	require.NoError(t, os.Remove(genesisPath))
 
+	killNode()
 	destroyNode()
 	destroyWitness()
 	w.startDisposable("witness", "witness-1")

@@ -20,13 +20,15 @@ type BootstrapMessage struct {
 	Configuration *topology.View `json:"configuration,omitempty"`
 }
 
-// CollectBootstrapTickets returns each witness's ticket, by name. It refuses unless every process of genesis answers, and has no configuration.
+// CollectBootstrapTickets returns each witness's ticket, by name. It refuses unless every process of genesis answers, and is empty.
 func (c *Client) CollectBootstrapTickets(ctx context.Context, genesis *topology.View) (map[string]string, error) {
 	tickets, witnesses := map[string]string{}, ListWitnessEndpoints(genesis)
 	for _, endpoint := range listClusterEndpoints(genesis) {
 		var process ProcessStatus
 		err := c.callProcess(ctx, requestTimeout, endpoint, PathProcess, nil, &process)
-		isEmpty := process.Configuration == nil && (process.Node == nil || !process.Node.IsAbandoned)
+		// A node that has lost only its metadata has log without a configuration.
+		hasLog := process.ReplicaFailure != "" || process.Node != nil && (process.Node.IsAbandoned || process.Node.Durable.Position > 0)
+		isEmpty := process.Configuration == nil && !hasLog
 		if err == nil && slices.Contains(witnesses, endpoint) {
 			tickets[endpoint.Name], err = c.fetchBootstrapTicket(ctx, endpoint)
 			isEmpty = isEmpty && tickets[endpoint.Name] != ""
