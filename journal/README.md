@@ -548,3 +548,6 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A read without a start began inside the log before a gap](bugs/bug-read-starts-at-a-lower-bound.md)
 - [A restored cluster created unencrypted logs](bugs/bug-restored-cluster-created-unencrypted-logs.md)
 - [Documented steps for keys and pgBackRest failed](bugs/bug-documented-backup-steps-failed.md)
+- [A skipped process blocked the rotation of the authority](bugs/bug-skipped-process-blocks-rotation.md)
+- [`bootstrap` took a node without metadata for empty](bugs/bug-bootstrap-ignores-log-without-metadata.md)
+- [Slow flushes shrank a primary's window (partly open)](bugs/bug-slow-flushes-shrink-the-window.md)

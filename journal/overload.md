@@ -62,3 +62,12 @@ Switchovers and removals completed under the disk and network limits. On the one
 The normal path gains a few comparisons for each append, and one exponential for each commit. Three alternating runs on a busy machine varied by a factor of four, and showed no difference.
 
 **Tests.** `test/sim/overload_test.go`, and package `admission`.
+
+## An independent check
+
+A model tester restored the tests' first bounds: 1 MB/s, 2 s for a light append also during a change, and no swap. Only changes on the limited network miss them, with up to 3.3 s, and are marked.
+A sudden drop of capacity is marked too. Stopping at the age of the oldest unsaved append would not cure it: the age must allow for slow flushes, and ten times that is still 4.5 s.
+[Slow flushes](bugs/bug-slow-flushes-shrink-the-window.md) were a regression.
+
+On real processes with disks of 3 MB/s, it recorded HTTP appends with and without a producer, and `append` of this build and of 14876c23, through two switchovers and a failover.
+No refused append was stored, and no saved one was lost, repeated or reordered.

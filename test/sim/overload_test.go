@@ -1,15 +1,17 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 const (
 	// overloadCapacity is the bytes a second that a limited cluster can save.
-	overloadCapacity = 1_500_000
+	overloadCapacity = 1_000_000
 	heavyRecordBytes = 30_000
 	// maxLightWait is the longest that a light writer's append may take under overload.
 	maxLightWait = 2 * time.Second
@@ -20,6 +22,11 @@ func configureOverload(p *parameters) {
 	p.policy.History = topology.HistoryWindow{Bytes: 2 << 20}
 	p.writerCount, p.readerCount, p.appendInterval = 1, 0, 200*time.Millisecond
 	p.diskBytes, p.reserveBytes = 1<<30, 8<<20
+}
+
+func configureSlowFlushes(p *parameters) {
+	configureOverload(p)
+	p.policy.SegmentBytes, p.journalBytes = 64<<20, 16<<20 // Each segment costs two more flushes.
 }
 
 var capacityLimits = map[string]func(*scenario, int){
@@ -72,6 +79,12 @@ func (c *scenario) finishHeavyLoad(load *heavyLoad) {
 
 // requireLightWriterIsServed covers the calls of the log's first writer since a time.
 func (c *scenario) requireLightWriterIsServed(since, maxWait time.Duration) {
+	err := c.checkLightWaits(since, maxWait)
+	c.require(err == nil, "%v", err)
+}
+
+// checkLightWaits returns an error for the first call that took longer than maxWait. A failed call is a violation.
+func (c *scenario) checkLightWaits(since, maxWait time.Duration) (err error) {
 	for _, made := range c.calls {
 		if made.producer != c.writers[0].producer || made.submittedAt < since {
 			continue
@@ -80,15 +93,26 @@ func (c *scenario) requireLightWriterIsServed(since, maxWait time.Duration) {
 		if made.isComplete {
 			wait = made.completedAt - made.submittedAt
 		}
-		c.require(made.err == nil && wait <= maxWait, "a light append of %v took %v, and ended with %v", made.submittedAt, wait, made.err)
+		c.require(made.err == nil, "a light append of %v ended with %v", made.submittedAt, made.err)
+		if err == nil && wait > maxWait {
+			err = fmt.Errorf("a light append of %v took %v, expected at most %v", made.submittedAt, wait, maxWait)
+		}
 	}
+	return err
 }
 
 func (c *scenario) requireSavedRate(duration time.Duration, minBytesPerSecond float64) {
+	err := c.checkSavedRate(duration, minBytesPerSecond)
+	c.require(err == nil, "%v", err)
+}
+
+func (c *scenario) checkSavedRate(duration time.Duration, minBytesPerSecond float64) error {
 	since := c.now
 	c.runFor(duration)
-	rate := float64(c.measureSavedBytes(since)) / duration.Seconds()
-	c.require(rate >= minBytesPerSecond, "%.0f bytes a second were saved, expected at least %.0f", rate, minBytesPerSecond)
+	if rate := float64(c.measureSavedBytes(since)) / duration.Seconds(); rate < minBytesPerSecond {
+		return fmt.Errorf("%.0f bytes a second were saved, expected at least %.0f", rate, minBytesPerSecond)
+	}
+	return nil
 }
 
 func TestOverloadedLogSavesItsCapacityAndServesALightWriter(t *testing.T) {
@@ -98,7 +122,7 @@ func TestOverloadedLogSavesItsCapacityAndServesALightWriter(t *testing.T) {
 			t.Run(limitName+"/"+loadName, func(t *testing.T) {
 				runScenario(t, configureOverload, func(c *scenario) {
 					limit(c, overloadCapacity)
-					since, term := c.now, c.getNewest().Term
+					since, epoch := c.now, c.getNewest().Epoch
 					load := c.startHeavyLoad(offered.writerCount, offered.factor*overloadCapacity)
 					c.runFor(5 * time.Second)
 					c.requireSavedRate(15*time.Second, 0.9*overloadCapacity)
@@ -106,7 +130,7 @@ func TestOverloadedLogSavesItsCapacityAndServesALightWriter(t *testing.T) {
 					c.require(c.getPrimaryStatus().IsOverloaded, "the status does not say that the log is overloaded")
 					c.require(c.counts["append result: overloaded"] > 0, "no append was refused")
 					c.requireCount("append result: unavailable", 0)
-					c.requireTerm(term)
+					c.require(c.getNewest().Epoch == epoch, "the overload changed the commit set to %v", c.getNewest().ListCommitSetNames())
 					c.finishHeavyLoad(load)
 				})
 			})
@@ -174,7 +198,12 @@ func TestChangesCompleteUnderOverload(t *testing.T) {
 						return "the change is not complete"
 					})
 					c.runFor(2 * time.Second)
-					c.requireLightWriterIsServed(since, 2*maxLightWait) // Writes may also wait for a candidate that lags.
+					if limitName == "network" {
+						knownbug.AllowFailure(t, "Overload of a very slow network can make writes flap", "a light append", c.checkLightWaits(since, maxLightWait))
+						c.requireLightWriterIsServed(since, 2*maxLightWait)
+					} else {
+						c.requireLightWriterIsServed(since, maxLightWait)
+					}
 					c.finishHeavyLoad(load)
 				})
 			})
@@ -193,17 +222,55 @@ func TestSlowFlushesAndStallsRefuseNoAppend(t *testing.T) {
 	}
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
-			configure := func(p *parameters) { // Each segment costs two more flushes.
-				configureOverload(p)
-				p.policy.SegmentBytes, p.journalBytes = 64<<20, 16<<20
-			}
-			runScenario(t, configure, func(c *scenario) {
+			runScenario(t, configureSlowFlushes, func(c *scenario) {
 				load := c.startHeavyLoad(4, bytesPerSecond)
 				c.runFor(time.Second)
 				inject(c)
 				c.runFor(4 * time.Second)
 				c.requireSavedRate(3*time.Second, 0.85*bytesPerSecond)
 				c.requireCount("append result: overloaded", 0)
+				c.finishHeavyLoad(load)
+			})
+		})
+	}
+}
+
+func TestLightWriterIsServedAfterASuddenDropOfCapacity(t *testing.T) {
+	for limitName, limit := range capacityLimits {
+		t.Run(limitName, func(t *testing.T) {
+			runScenario(t, configureOverload, func(c *scenario) {
+				load := c.startHeavyLoad(4, 10*overloadCapacity)
+				c.runFor(3 * time.Second)
+				since := c.now
+				limit(c, overloadCapacity)
+				c.runFor(12 * time.Second)
+				knownbug.ExpectFailure(t, "A sudden drop of capacity delays every writer of a busy log", "a light append", c.checkLightWaits(since, maxLightWait))
+				since = c.now
+				c.requireSavedRate(6*time.Second, 0.9*overloadCapacity)
+				c.requireLightWriterIsServed(since, maxLightWait)
+				c.finishHeavyLoad(load)
+			})
+		})
+	}
+}
+
+// The disks have no limit of bandwidth, so the log could save all that is offered.
+func TestLogKeepsItsRateWithVerySlowFlushes(t *testing.T) {
+	const bytesPerSecond, issue = 2_000_000, "Flushes of 300 ms or more are taken for overload"
+	for flushLatency, mustRecover := range map[time.Duration]bool{300 * time.Millisecond: true, 600 * time.Millisecond: false} {
+		t.Run(flushLatency.String(), func(t *testing.T) {
+			runScenario(t, configureSlowFlushes, func(c *scenario) {
+				load := c.startHeavyLoad(4, bytesPerSecond)
+				c.runFor(time.Second)
+				applyToEach(c.listHosts(kindNode), func(h *host) { h.disk.extraSyncLatency = flushLatency })
+				knownbug.AllowFailure(t, issue, "were saved", c.checkSavedRate(8*time.Second, 0.85*bytesPerSecond))
+				c.runFor(7 * time.Second)
+				if mustRecover {
+					c.requireSavedRate(5*time.Second, 0.85*bytesPerSecond)
+				} else {
+					knownbug.ExpectFailure(t, issue, "were saved", c.checkSavedRate(5*time.Second, 0.85*bytesPerSecond))
+				}
+				applyToEach(c.listHosts(kindNode), func(h *host) { h.disk.extraSyncLatency = 0 })
 				c.finishHeavyLoad(load)
 			})
 		})

@@ -13,6 +13,8 @@ const (
 	// The target latency is fixedLatencyFactor times the part of a commit that no smaller window shortens, and at least minTargetLatency.
 	fixedLatencyFactor = 2
 	minTargetLatency   = 250 * time.Millisecond
+	// slowFlushFactor replaces fixedLatencyFactor above toleratedLatency. A commit under load waits for two flushes, and the window must still grow.
+	slowFlushFactor = 3
 	// toleratedLatency shrinks no window. It covers two flushes of 200 ms.
 	toleratedLatency = 450 * time.Millisecond
 	// Fewer slow commits of few bytes than maxSlowSmallCount may each have waited for other writes of the disk.
@@ -95,7 +97,7 @@ func (w *Window) RecordSaved(now time.Time, last Ticket, maxTargetLatency time.D
 	latency := max(now.Sub(last.sequencedAt), time.Microsecond)
 	bytesPerSecond := float64(last.aheadBytes+last.byteCount) / max(now.Sub(last.startedAt), latency).Seconds()
 	w.fixed.observe(&last, latency, bytesPerSecond)
-	target := min(max(fixedLatencyFactor*w.fixed.get(), minTargetLatency), maxTargetLatency)
+	target := min(w.fixed.getTarget(), maxTargetLatency)
 	limit := bytesPerSecond * target.Seconds()
 	// The writers may have offered less than the log can save, or flushes may have become slow, which a smaller window would not cure.
 	if latency <= max(target, toleratedLatency) {
@@ -132,4 +134,10 @@ func (f *fixedLatency) observe(saved *Ticket, latency time.Duration, bytesPerSec
 	f.samples = [2]time.Duration{max(latency-transferTime, min(latency, f.smallLatency)), f.samples[0]}
 }
 
-func (f *fixedLatency) get() time.Duration { return min(f.samples[0], f.samples[1]) }
+func (f *fixedLatency) getTarget() time.Duration {
+	latency := min(f.samples[0], f.samples[1])
+	if fixedLatencyFactor*latency > toleratedLatency {
+		return slowFlushFactor * latency
+	}
+	return max(fixedLatencyFactor*latency, minTargetLatency)
+}

@@ -154,7 +154,7 @@ func (p *primary) deferQueued() {
 // recordSaved takes the newest of the appends that have just been saved.
 func (p *primary) recordSaved(now time.Time, last admission.Ticket) {
 	// An operator who has raised sync_timeout expects slow commits.
-	p.window.RecordSaved(now, last, max(admission.MaxWait*3/4, p.node.getPolicy().SyncTimeout*3/2))
+	p.window.RecordSaved(now, last, max(admission.MaxWait*9/10, p.node.getPolicy().SyncTimeout*3/2))
 }
 
 // isBulk reports whether the log is overloaded by its bytes, and not by slow flushes. The journal would then halve a disk's capacity.
