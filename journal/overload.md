@@ -65,7 +65,7 @@ The normal path gains a few comparisons for each append, and one exponential for
 
 ## An independent check
 
-A model tester restored the tests' first bounds: 1 MB/s, 2 s for a light append also during a change, and no swap. Only changes on the limited network miss them, with up to 3.3 s, and are marked.
+A model tester restored the tests' first bounds: 1 MB/s, 2 s for a light append also during a change, and no swap. Some seeds miss the 2 s, also at 1.5 MB/s, and at 1 MB/s a few swap a standby, wait 4.6 s or save 85%. Those are marked.
 A sudden drop of capacity is marked too. Stopping at the age of the oldest unsaved append would not cure it: the age must allow for slow flushes, and ten times that is still 4.5 s.
 [Slow flushes](bugs/bug-slow-flushes-shrink-the-window.md) were a regression.
 
