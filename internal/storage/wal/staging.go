@@ -33,20 +33,48 @@ func allocateStaging(size int64) []byte {
 // stagingBuffer borrows its memory for one flush, so that memory grows with the flushes in progress and not with the logs.
 type stagingBuffer struct{ data *[]byte }
 
-var smallStagingPool, largeStagingPool sync.Pool
+// stagingPool keeps a few buffers outside its sync.Pool, which hides a buffer from the other processors and drops it after two
+// garbage collections. Each miss allocates megabytes, and so causes the next collection. See journal/one-log-after-many.md.
+type stagingPool struct {
+	retained chan *[]byte
+	overflow sync.Pool
+}
 
-func selectStagingPool(size int64) *sync.Pool {
+var (
+	smallStagingPool = stagingPool{retained: make(chan *[]byte, maxConcurrentWrites)}
+	largeStagingPool = stagingPool{retained: make(chan *[]byte, maxConcurrentWrites)}
+)
+
+func selectStagingPool(size int64) *stagingPool {
 	if size <= maxSmallStagingBytes {
 		return &smallStagingPool
 	}
 	return &largeStagingPool
 }
 
+// takeBuffer returns nil if the pool is empty.
+func (p *stagingPool) takeBuffer() (buffer *[]byte) {
+	select {
+	case buffer = <-p.retained:
+	default:
+		buffer, _ = p.overflow.Get().(*[]byte)
+	}
+	return buffer
+}
+
+func (p *stagingPool) returnBuffer(buffer *[]byte) {
+	select {
+	case p.retained <- buffer:
+	default:
+		p.overflow.Put(buffer)
+	}
+}
+
 // resize returns size bytes with any content.
 func (b *stagingBuffer) resize(size int64) []byte {
 	if b.data == nil || int64(len(*b.data)) < size {
 		b.release()
-		b.data, _ = selectStagingPool(size).Get().(*[]byte)
+		b.data = selectStagingPool(size).takeBuffer()
 	}
 	if b.data == nil || int64(len(*b.data)) < size {
 		b.data = new(allocateStaging(size))
@@ -56,7 +84,7 @@ func (b *stagingBuffer) resize(size int64) []byte {
 
 func (b *stagingBuffer) release() {
 	if b.data != nil {
-		selectStagingPool(int64(len(*b.data))).Put(b.data)
+		selectStagingPool(int64(len(*b.data))).returnBuffer(b.data)
 		b.data = nil
 	}
 }
