@@ -33,10 +33,15 @@ type group struct {
 	isDelivering     bool
 	spareCompletions []producer.Completion
 	hookCalls        []func()
+
+	// The lists start in these arrays. Separate ones would share cache lines with those of groups on other cores.
+	writableStorage  [1]*connection
+	completedStorage [1]*Client
 }
 
 func newGroup() *group {
 	g := &group{members: map[*Client]struct{}{}, connections: map[Endpoint]*connection{}}
+	g.writable, g.completed = g.writableStorage[:0], g.completedStorage[:0]
 	g.groupLifetime, g.endGroupLifetime = context.WithCancel(context.Background())
 	return g
 }

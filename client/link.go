@@ -24,8 +24,9 @@ type link struct {
 	// isReady is true while the link is in sender.ready.
 	isReady bool
 	// unanswered holds the appends that count against the node's limits for a link, and unansweredBytes their sum.
-	unanswered      []sentAppend
-	unansweredBytes int
+	unanswered        []sentAppend
+	unansweredBytes   int
+	unansweredStorage [1]sentAppend // As group.writableStorage.
 }
 
 type sentAppend struct {
@@ -44,11 +45,11 @@ func (c *Client) openLink(opened *session.Link) {
 	if n == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		n = &connection{group: c.group, cluster: c.cluster, endpoint: opened.Endpoint, close: cancel, links: map[wire.LinkSelect]*link{}}
-		c.connections[opened.Endpoint] = n
+		c.connections[opened.Endpoint], n.ready = n, n.readyStorage[:0]
 		go n.run(ctx)
 	}
 	l := &link{Link: opened, client: c, connection: n, id: wire.LinkSelect{Log: opened.Log, Serial: n.linkCount}}
-	opened.Connection, n.links[l.id] = l, l
+	opened.Connection, n.links[l.id], l.unanswered = l, l, l.unansweredStorage[:0]
 	if n.linkCount++; l.id == n.inputID {
 		n.inputLink = l
 	}

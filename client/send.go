@@ -37,7 +37,8 @@ type sender struct {
 	// outputID is the link of the last frame that was encoded. Frames are written in that order.
 	outputID wire.LinkSelect
 	// ready holds the links that may have requests. They take turns, so that a busy one delays the others by at most one write.
-	ready []*link
+	ready        []*link
+	readyStorage [1]*link // As group.writableStorage.
 	// isWritable is true while the connection is in group.writable.
 	isWritable bool
 	// isClosing makes the writer close the connection when it has finished.

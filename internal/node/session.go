@@ -38,6 +38,8 @@ type session struct {
 	// input is the link of the next request, and outputID that of the last reply.
 	input    *clientLink
 	outputID wire.LinkSelect
+	// firstLinkStorage saves an append the cache misses of a separate object.
+	firstLinkStorage clientLink
 	// referredEpoch is that of `default` in the last referral.
 	referredEpoch ids.Epoch
 
@@ -52,7 +54,7 @@ type session struct {
 
 func (h *Host) serveSession(ctx context.Context, conn *transport.Conn) {
 	c := &session{host: h, conn: conn}
-	c.firstLink = &clientLink{session: c}
+	c.firstLinkStorage.session, c.firstLink = c, &c.firstLinkStorage
 	c.input, c.links = c.firstLink, map[wire.LinkSelect]*clientLink{{}: c.firstLink}
 	c.inbox.awaitHeader()
 	var err error
