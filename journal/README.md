@@ -145,6 +145,7 @@ has the current figures.
 | [peers](peers.md) | How are PostgreSQL, NATS and etcd driven for a fair comparison? |
 | [separate-machines](separate-machines.md) | What do separate machines and real power losses show? |
 | [scale](scale.md) | How was catching up first paced, and how far do standbys, connections and readers scale? |
+| [one-log-after-many](one-log-after-many.md) | What did the work on many logs cost a single log? |
 
 ## Bugs
 
