@@ -33,7 +33,8 @@ With both, and synchronous writes of 0.11 to 0.22 ms:
 | `concurrent` | 282, 278, 282 | 274, 268, 269 |
 | `batched` | 820, 796, 799 | 779, 817, 769 |
 
-The primary uses 36.3 against 38.0 cores for each million appends a second, and the load generator 36.9 against 39.9.
+The median CPU time for each append of `concurrent` rose from 36.1 to 37.9 µs in the primary, and from 36.9 to 39.9 µs in the load
+generator. So the change in the client has shown no gain. The 10% and the 5% come from different machines.
 
 ## A comparison that failed
 
