@@ -158,3 +158,25 @@ func TestRemovalOfAStoppedSoleHolderRecordsItsLoss(t *testing.T) {
 		c.require(c.findRecords(unrecorded) == nil, "%+v has lost its last copy, and no loss is recorded", unrecorded)
 	})
 }
+
+// n6 rejoins with log that the others have released, and is removed again within minReachableAge, before n5 can copy that log.
+func TestPermittedRemovalOfARejoinedMemberExplainsTheLossOfItsLog(t *testing.T) {
+	runScenario(t, keepHistory, func(c *scenario) {
+		c.writeHistory(128 << 10)
+		c.removeStandby(c.n6)
+		c.waitForRemoval(c.n6)
+		c.setPolicy("history_bytes", "8KiB")
+		c.writeHistory(128 << 10)
+		first := c.findRecordRange(0)
+		c.waitFor("every member has released offset 0", func() bool { return len(first.Subtract(c.selectGone(first, c.getNewest()))) == 0 })
+		c.setOwnWindow(c.n5, "until_trim")
+		c.runFor(time.Second)
+		c.n5.killProcess()
+		c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+		c.waitFor("the baseline includes offset 0", func() bool { return len(first.Intersect(c.getNewest().Baseline.Absent)) == 0 })
+		c.commitChange(topology.Change{Kind: topology.KindRemoveStandby, Name: c.n6.Name, AllowHistoryLoss: true})
+		c.waitForRemoval(c.n6)
+		c.n5.startProcess()
+		c.waitFor("the loss of offset 0 is recorded", func() bool { return len(first.Subtract(c.getNewest().GetLostRanges())) == 0 })
+	})
+}

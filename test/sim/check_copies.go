@@ -142,6 +142,8 @@ func (s *logSimulation) checkDepartures(previous, next *topology.View, change to
 			gone := s.checkLastCopies(h.Name, s.getCopy(h).Subtract(revived), next, s.getReplica(h).mayLoseHistory)
 			if s.getReplica(h).mayLoseHistory {
 				s.ledger.causes.excuseLastReport(s.getReplica(h))
+				// The primary may have a report of revived already. The permission covers those last copies too.
+				s.ledger.causes.excused = s.ledger.causes.excused.Union(s.selectGone(revived.Intersect(s.getCopy(h)), next))
 			}
 			// A node that is added again may bring log that the members release before it reports. No later window is owed that.
 			unowed := s.getReplica(h).getUnknownTo(s.getPrimaryHost()).Intersect(previous.Baseline.Absent).Subtract(s.getAllDestroyed())
