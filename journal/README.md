@@ -553,3 +553,4 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`bootstrap` took a node without metadata for empty](bugs/bug-bootstrap-ignores-log-without-metadata.md)
 - [Slow flushes shrank a primary's window (partly open)](bugs/bug-slow-flushes-shrink-the-window.md)
 - [The simulator's check ignored a permission to lose the log of a rejoined member](bugs/bug-check-ignores-permission-for-rejoined-log.md)
+- [A new primary released damaged log that a standby still needed](bugs/bug-hold-omits-damaged-log.md)

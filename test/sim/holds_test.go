@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -185,5 +186,52 @@ func TestWindowChangeKeepsNoLogForAMemberThatNeedsAResync(t *testing.T) {
 		c.runFor(12 * time.Second) // A handover waits for n6 during the first 10 s.
 		first := c.n5.getNode().first
 		c.require(first > previousEnd, "n5 has released no log after position %d, expected a start after %d", first, previousEnd)
+	})
+}
+
+// The stored ledger precedes the damaged segment, so no account says that a member has an intact copy.
+func TestHoldIncludesDamagedLogThatASilentMemberMayHave(t *testing.T) {
+	configure := func(p *parameters) {
+		keepOnlyHeldLog(p)
+		p.policy.SegmentBytes, p.stateStorageInterval = 4<<10, 100*time.Millisecond
+	}
+	runScenario(t, configure, func(c *scenario) {
+		waitForSnapshot := func() {
+			previous := c.n1.getNode().core.GetIdentity().Retention
+			c.waitFor("n1 has stored its ledger", func() bool { return c.n1.getNode().core.GetIdentity().Retention != previous })
+		}
+		waitForSnapshot()
+		c.writeHistory(16 << 10)
+		c.isLoadEnabled = false // All accounts of the next snapshot then end at one position.
+		waitForSnapshot()
+		c.isLoadEnabled = true
+		c.n6.killProcess()
+		held := c.getDisk(c.n6).durable.End().Position
+		nodes := c.listHosts(kindNode)[:5]
+		c.writeHistory(64 << 10)
+		applyToEach(nodes, (*host).cutPower)
+		var heals []func()
+		for index := range nodes[1:] {
+			heals = append(heals, c.partitionHosts(nodes[index:index+1], nodes[index+1:]))
+		}
+		applyToEach(nodes, (*host).startProcess)
+		c.waitForNewTerm()
+		primary := c.getPrimaryHost()
+		for _, path := range c.getDisk(primary).listSegmentFiles() {
+			if c.findSegmentRange(path).GetFirst().Position <= held+ids.Position(32<<10) {
+				primary.flipBit(path, 8*100)
+			}
+		}
+		n := primary.getNode()
+		n.runStep(n.scrubLog)
+		c.runFor(time.Second)
+		c.require(n.first <= held, "the primary's log starts at position %d, expected at most %d", n.first, held)
+		for _, heal := range heals {
+			heal()
+		}
+		c.n6.startProcess()
+		c.waitForWrites()
+		c.waitForCatchUp(c.n6)
+		c.requireCount("epoch: drop_hold", 0)
 	})
 }

@@ -294,34 +294,37 @@ func isAbandoned(member *topology.Member) bool {
 }
 
 // listRepairableLog returns the members' damaged log of which an unreachable member may have an intact copy.
-func (d *decision) listRepairableLog() ids.RangeSet {
-	var damaged, unreachable ids.RangeSet
+// withLaterLog also has what a silent member may have received since its account.
+func (d *decision) listRepairableLog() (repairable, withLaterLog ids.RangeSet) {
+	var damaged, unreachable, later ids.RangeSet
 	for _, holder := range d.Holders {
 		if holder.Member == topology.ArchiveHolder {
 			continue
 		}
 		if damaged = damaged.Union(holder.Damaged); holder.Contact == Silent {
-			unreachable = unreachable.Union(holder.Has)
+			unreachable, later = unreachable.Union(holder.Has), later.Union(ids.NewSuffix(ids.Point{Position: holder.End}))
 		} else if holder.Contact == Unknown && d.mayHaveLog(&holder) {
 			unreachable = unreachable.Union(ids.NewSuffix(ids.Point{Position: holder.End}))
 		}
 	}
-	return damaged.Intersect(unreachable).Subtract(d.Configuration.GetLostRanges())
+	damaged = damaged.Subtract(d.Configuration.GetLostRanges())
+	return damaged.Intersect(unreachable), damaged.Intersect(unreachable.Union(later))
 }
 
 func (d *decision) findMissing() {
 	d.SharedFrom = ids.UnboundedPoint.Position
-	repairable := d.listRepairableLog()
+	repairable, withLaterLog := d.listRepairableLog()
 	for index := range d.Assignments {
 		a := &d.Assignments[index]
-		existing := d.existing
+		// An account may be older than the damaged log, which a member still needs.
+		existing, unreported := d.existing, withLaterLog.Subtract(d.existing).Subtract(a.Unusable)
 		if a == d.archive { // Without a ledger, no account says that this log exists.
-			existing = existing.Union(repairable)
+			existing, unreported = existing.Union(repairable), nil
 		}
 		member, lacked := d.Configuration.FindMember(a.Member), existing.Subtract(a.Has).Subtract(a.Unusable)
 		var hold ids.RangeSet
 		if !a.HasNoHold {
-			hold = lacked.Intersect(ids.NewSuffix(ids.Point{Position: a.End}))
+			hold = lacked.Union(unreported).Intersect(ids.NewSuffix(ids.Point{Position: a.End}))
 		}
 		var holes ids.RangeSet
 		if a == d.archive {

@@ -177,9 +177,20 @@ func (o oracle) isUnavailable() bool {
 		(o.isAbsent() && !o.isLost() || o.isStored(Silent, Silent) || o.hasHolder(mayHave))
 }
 
-func (o oracle) isRepairable() bool {
+func (o oracle) isDamaged() bool {
 	return !o.isIn(o.Configuration.GetLostRanges()) &&
-		o.hasHolder(func(h Holder) bool { return h.Member != topology.ArchiveHolder && o.isIn(h.Damaged) }) &&
+		o.hasHolder(func(h Holder) bool { return h.Member != topology.ArchiveHolder && o.isIn(h.Damaged) })
+}
+
+func (o oracle) isRepairableFromLaterLog() bool {
+	return o.isDamaged() &&
+		o.hasHolder(func(h Holder) bool {
+			return h.Member != topology.ArchiveHolder && h.Contact == Silent && o.position >= h.End
+		})
+}
+
+func (o oracle) isRepairable() bool {
+	return o.isDamaged() &&
 		o.hasHolder(func(h Holder) bool {
 			return h.Member != topology.ArchiveHolder && (h.Contact == Silent && o.isIn(h.Has) || h.Contact == Unknown && !h.IsNew && o.position >= h.End)
 		})
@@ -187,6 +198,9 @@ func (o oracle) isRepairable() bool {
 
 func (o oracle) isMissing(h Holder) bool {
 	member := o.Configuration.FindMember(h.Member)
+	if member != nil && o.isInHold(h) && !o.isIn(h.Has) && !o.isIn(h.Unusable) && (o.isRepairable() || o.isRepairableFromLaterLog()) {
+		return true
+	}
 	isOutdated := member != nil && h.Epoch < member.LengthenedEpoch
 	return ((o.isInWindow(h) || o.isInHold(h)) && !o.isIn(h.Has) && !o.isIn(h.Unusable) || o.isInWindow(h) && isOutdated) &&
 		(o.isStored(Silent, Confirmed) || o.isAbsent() || member == nil && o.isRepairable())
