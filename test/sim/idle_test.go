@@ -47,7 +47,9 @@ func TestLogThatOnlyGrowsIsPlannedOnceASecond(t *testing.T) {
 }
 
 func TestCrowdedHostShipsWithItsHeartbeatsAndStillReplacesAFrozenStandby(t *testing.T) {
-	runScenario(t, func(p *parameters) { p.isCrowded = true }, func(c *scenario) {
+	// The orders for each new segment go out at once, and take the waiting log along.
+	configure := func(p *parameters) { p.isCrowded, p.policy.SegmentBytes = true, 1<<20 }
+	runScenario(t, configure, func(c *scenario) {
 		c.runFor(time.Second)
 		standby, arrivalCount := c.n4.getNode(), 0
 		for deadline := c.now + 2*time.Second; c.now < deadline; {
