@@ -33,3 +33,12 @@ The likely costs are those that each active log still pays by itself:
 
 The disk's free space is not shared out either: a log without `max_bytes` can stop the others.
 10,000 logs on real processes, 100 nodes in the simulator, and a demo of the estate remain to be done.
+
+## After the shared journal and the batched writes
+
+[Performance](../docs/performance.md#many-logs) has the figures of `03428e17`, and [the journal's](shared-journal.md), [the links'](estate-throughput.md) and [the witnesses'](control-plane-throughput.md) entries the work.
+
+- All logs had stalled for 276 to 656 ms about 10 s after a load began, in four of four runs, and every log stored its segments after the same 10 s. The interval now depends on the log's ID.
+  The longest waits in three later loads of 12 s were 124, 134 and 370 ms. That fits the guess, but the change was not timed by itself.
+- With a window of 2 MiB, the benchmark's verifiers fell out of the busiest logs and ended the run. The first 99 logs now have 128 MiB.
+- The rolling restart did not finish within the 210 s that its run had, of which the replacement before it took an unknown part.
