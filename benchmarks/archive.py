@@ -115,7 +115,7 @@ class Cluster(CommandRunner):
     def measure_store(self) -> float:
         """Return the MB/s of 16 parallel reads of 4 MiB, without a lookup or a check."""
         with urllib.request.urlopen(self.bucket_url + "?list-type=2") as response:
-            objects = re.findall(r"<Key>([^<]*\.log)</Key>.*?<Size>(\d+)</Size>", response.read().decode())
+            objects = re.findall(r"<Key>([^<]*\.log[^<]*)</Key>.*?<Size>(\d+)</Size>", response.read().decode())
 
         ranges = iter([(key, offset) for key, size in objects for offset in range(0, int(size), 4 << 20)])
 

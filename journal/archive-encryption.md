@@ -26,6 +26,12 @@ The ID is derived from the key. So a wrong key is a missing key, found before an
 The policy names the key, and not each node's settings, because a node with an outdated file would otherwise upload plaintext without any sign. Now it reports that it has no access.
 For the same reason a restored cluster takes the key of its last segment: it copies every inherited object, and a topology without `archive_key` would have stored them all in the clear.
 
+## The cost
+
+`benchmarks/archive.py --scenarios full --seconds 3`, with and without `--encrypt`, alternately, with SeaweedFS on the same 32-vCPU guest (flush: 0.12 to 0.16 ms). Each run wrote 400 MB/s for 6 s.
+After 4 s the archive was 1,267 to 1,368 MB behind without encryption, and 1,337 to 1,391 MB with it. It was complete 0 to 5.6 s after the last sample without, and 1.9 to 3.8 s with.
+Those ranges overlap, and are too wide to confirm a cost under 10%. On a busy machine, `BenchmarkEncryption` wrote to a directory at 348 MB/s without and 289 with, and one thread decrypted 1.6 GB/s (one run).
+
 ## Wrong guesses
 
 - The first version stripped the suffix when it listed backups, but not when it deleted one, which would have left the parts. The pattern of keys now has the suffix, and a test counts the objects after a deletion.
