@@ -71,4 +71,13 @@ The goal needs about 2,000 CPU seconds less. The 30 scenario seeds are the large
 
 The tests of many logs and of backups have no measured durations yet, and with a `headroom` of 1.4 the load average reached 188. A run took 17 minutes, and two in a row each failed one race test of the fence.
 Both times the fence refused as unverified, because the log had not saved the receiver's backlog within the check's timeout. One test lacked a wait. The other writes 60 MB during its fences, so it needs throughput, and now runs alone.
-The `headroom` is 1.9 until the durations are measured again; no whole run has been timed with it.
+A `headroom` of 1.9 was a stopgap until the durations were measured again.
+
+## After sites, upgrades and overload
+
+With a `headroom` of 1.5, `f26ba09f` took 1,404 s and 34,500 CPU seconds on an almost idle machine: 518 s for the first stage, 835 for the queue and 51 for the exclusive jobs. That misses the limit of 20 minutes.
+The bound on 32 cores is 18 minutes, so only less work helps. The largest jobs are the witness's tests under the race detector (1,060 CPU s), the simulator's sweeps (700), `TestSeededOperator` (820 in both builds) and the overload scenarios (770).
+
+A run beside eight other builds failed 16 jobs. Nine were simulator jobs that nobody had run with 30 seeds, or that a merge had broken; one was [a product bug](bugs/bug-report-overtakes-a-nodes-record.md).
+Two race tests whose standbys must gain on the write rate timed out, and now run alone. I did not separate the load from a bug of that commit, which held standbys back when the primary was short of processor time.
+`TestLaggingWitnessesCauseNoFailover` timed out once too, untraced.
