@@ -27,6 +27,8 @@ type placer struct {
 	// state and clusterEpoch are those under which all logs were last queued.
 	state        *state
 	clusterEpoch ids.ClusterEpoch
+	// requeuedAt is when they were.
+	requeuedAt time.Time
 	// queue holds the logs to plan, and isQueued indexes it.
 	queue    []ids.LogID
 	isQueued map[ids.LogID]bool
@@ -123,6 +125,7 @@ func (c *Core) tickPlacer() {
 	}
 	if p.state != c.replica.state || p.clusterEpoch != c.getCluster().ClusterEpoch {
 		p.state, p.clusterEpoch, p.plannedMoves = c.replica.state, c.getCluster().ClusterEpoch, nil
+		p.requeuedAt = c.now
 		p.queueLogs(slices.Sorted(maps.Keys(c.replica.Logs))...)
 	}
 	if c.hasElapsed(p.replannedAt, replanInterval) {
@@ -262,7 +265,12 @@ func (c *Core) planRebalance() {
 	if slices.ContainsFunc(records, isAwaited) {
 		return
 	}
-	if p.plannedMoves = planner.PlanRebalance(records); len(p.plannedMoves) == 0 {
+	if p.plannedMoves = planner.PlanRebalance(records); len(p.plannedMoves) == 0 && c.hasProbedEveryNode() {
 		c.proposeChanges(c.newOwnChange(topology.KindFinishRebalance))
 	}
+}
+
+// hasProbedEveryNode is false while a node that was just added may have yet to answer its first probe.
+func (c *Core) hasProbedEveryNode() bool {
+	return len(c.listReachableHosts()) >= len(c.getCluster().Nodes) || c.hasElapsed(c.leadership.placer.requeuedAt, 3*standbyProbeInterval)
 }

@@ -1,0 +1,9 @@
+# A rebalance ended before it knew of the new node
+
+**Symptom.** In one CI run, `TestRemovalAndRebalanceKeepEveryRecord` started a rebalance 0.26 s after a node was added. It finished 0.13 s later and moved nothing.
+
+**Cause.** From the logs and the code: the leader plans only for nodes that have answered its probe, and the new one had not yet. The plan was empty, which ends a rebalance.
+
+**Fix.** While a node is not known to be reachable, a rebalance ends only three probe intervals after the cluster's last change.
+
+**Test.** Only that one, which meets the race rarely. I did not reproduce it.
