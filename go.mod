@@ -36,6 +36,7 @@ require (
 	github.com/pierrec/lz4/v4 v4.1.34
 	github.com/xdg-go/stringprep v1.0.4
 	github.com/youmark/pkcs8 v0.0.0-20240726163527-a2c0da244d78
+	github.com/yuin/goldmark v1.8.8
 )
 
 require (

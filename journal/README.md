@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options, their numbers and the wrong guesses. An entry
 describes the code, with its paths and test names, as it was then, and many of its figures come from a machine under background load, so compare
-them only within a table. [docs/](../docs) describes the current product, and [performance](../docs/performance.md)
+them only within a table. [docs/](../docs) describes the current product, and [performance](../docs/reference/performance.md)
 has the current figures.
 
 | Entry | Question |

@@ -19,7 +19,7 @@ The same write path, a few commits later, on a quiet guest with `dev up --direct
 ## The demo, on one guest
 
 `epochlog demo`, once each and back to back, on a 32-vCPU KVM guest. The loads differ, because the baseline's disk probe scaled its load down,
-so the columns do not give a ratio. The alternating comparison is in [performance](../docs/performance.md).
+so the columns do not give a ratio. The alternating comparison is in [performance](../docs/reference/performance.md).
 
 | | `baseline` (`53ab5df57a54`) | `3f5295a` |
 |---|---|---|

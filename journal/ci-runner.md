@@ -8,7 +8,7 @@ a virtual machine's host [steals more time from a busy guest](bugs/bug-race-dete
 
 ## The design
 
-`test/runner` builds each test binary once for each of the two builds, and runs three stages. [testing.md](../docs/testing.md#ci) describes them.
+`test/runner` builds each test binary once for each of the two builds, and runs three stages. [testing.md](../docs/internals/testing.md#ci) describes them.
 
 | Decision | Other option | Why not |
 |---|---|---|

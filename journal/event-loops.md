@@ -21,7 +21,7 @@ append, showed why:
 0.40 ms inside the nodes. "Load" is 14 processes at 40,000 records/s from 3,000 connections, and
 "closed" is 3,000 connections with one record in flight on each, on three nodes. Each figure is one
 run, and the rows of a table ran back to back on one guest. Differences under 10%, or under 25% of a
-p99, are noise. The repeated comparison is in [performance](../docs/performance.md).
+p99, are noise. The repeated comparison is in [performance](../docs/reference/performance.md).
 
 ## One loop for the clients and one for the links (3d129c6)
 

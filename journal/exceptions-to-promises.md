@@ -2,7 +2,7 @@
 
 ## The problem
 
-The docs may not narrow a promise of the requirements. [Guarantees](../docs/guarantees.md) qualified most of them. Each qualification was put to one test: is there a
+The docs may not narrow a promise of the requirements. [Guarantees](../docs/concepts/guarantees.md) qualified most of them. Each qualification was put to one test: is there a
 history that it permits and the promise forbids? If so, the product had to change. If not, the sentence stays, reworded as what it is.
 
 | Promise | Sentence | Verdict |

@@ -3,7 +3,7 @@
 ## Problem
 
 A feature's own tests check what its design anticipated. This check started from the requirements and the docs instead: list
-every promise ([guarantees](../docs/guarantees.md)), record what clients send and get back under faults, and compare.
+every promise ([guarantees](../docs/concepts/guarantees.md)), record what clients send and get back under faults, and compare.
 
 The machine had 32 cores and a load average of 25 to 300 from other work. The fault runs kept their data in memory unless
 noted, and no run cut power. So none of this is evidence about flushes or speed.

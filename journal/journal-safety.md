@@ -3,7 +3,7 @@
 ## Problem
 
 With the journal, acknowledged log is for about 200 ms in a ring that is overwritten all the time, and in no segment. Its first version passed
-every crash test, because none of them used it. [formats](../docs/formats.md#journal) describes the file, and `wal/journal.go` states its rules.
+every crash test, because none of them used it. [formats](../docs/internals/formats.md#journal) describes the file, and `wal/journal.go` states its rules.
 
 ## What reading it found
 

@@ -34,7 +34,7 @@ was measured on the first; with 12 peers, the second's tunnel was the limit. CUB
 ## Deployment
 
 `packaging/build`, `dpkg --install`, `init`, the bundles, `standby add` and the first `append` worked as
-docs/deployment.md says. The machines have no systemd, so `install` copied the bundle and then failed with a clear
+docs/operating/deployment.md says. The machines have no systemd, so `install` copied the bundle and then failed with a clear
 message, and the processes were started as that page describes for such hosts. The units were not run.
 
 One thing was missing from the page: the network that a primary needs. It sends every standby its own copy.

@@ -81,4 +81,4 @@ The guess was that incompressible records would need care. S2 skips them at 6 GB
 after one that did not shrink by an eighth, matters at 400 MB/s and for data that compresses a little at full cost.
 
 Compression before encryption lets the size of a frame depend on its content. Someone who can both write chosen records and
-watch the link could learn about records of the same frame. `docs/configuration.md` says when to turn it off.
+watch the link could learn about records of the same frame. `docs/reference/configuration.md` says when to turn it off.

@@ -21,7 +21,7 @@ floor, whatever the primary does.
 The hosts are shared. Runs in which the guest's CPUs waited for the host were 2 to 1,000 times
 slower; they are left out of the comparisons below unless marked. Each row of a table is one run,
 and variants in one table ran back to back on one guest, so differences under about 10% are noise.
-[event-loops](event-loops.md) continues this entry, and [performance](../docs/performance.md) has the repeated comparison with `baseline`.
+[event-loops](event-loops.md) continues this entry, and [performance](../docs/reference/performance.md) has the repeated comparison with `baseline`.
 
 ## Small changes first
 

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	referencePath    = "../../docs/commands.md"
+	referencePath    = "../../docs/reference/commands.md"
 	referenceCommand = "go test ./internal/cli -run TestCommandReference -update-reference"
 )
 
-var updateReference = flag.Bool("update-reference", false, "rewrite docs/commands.md")
+var updateReference = flag.Bool("update-reference", false, "rewrite docs/reference/commands.md")
 
 func TestCommandReferenceIsCurrent(t *testing.T) {
 	expected := formatReference(NewRootCommand())
@@ -25,7 +25,7 @@ func TestCommandReferenceIsCurrent(t *testing.T) {
 		}
 	}
 	if actual, err := os.ReadFile(referencePath); err != nil || string(actual) != expected {
-		t.Errorf("docs/commands.md does not match the help texts (error: %v); run: %s", err, referenceCommand)
+		t.Errorf("docs/reference/commands.md does not match the help texts (error: %v); run: %s", err, referenceCommand)
 	}
 }
 

@@ -3,7 +3,7 @@
 //
 // Core holds every decision, as a deterministic state machine: messages, ticks
 // and the time go in, and messages and disk writes come out. Server runs a Core
-// on sockets and a clock. docs/witnesses.md explains the protocols.
+// on sockets and a clock. docs/internals/witnesses.md explains the protocols.
 //
 // # Logs
 //

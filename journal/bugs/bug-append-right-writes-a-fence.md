@@ -5,6 +5,6 @@
 **Fix.** The node looks at the record headers of a writer that declares the kind `postgres`, which is the only writer that such a log accepts. A fence or a lift needs the right `fence`.
 A receiver repeats the fence in force after each append of an old timeline's WAL, so a fence that follows WAL in the same append needs only `append`.
 
-The nodes cannot tell forged WAL from a server's, so the right to append remains the right to damage that database's log. `docs/security.md` says so.
+The nodes cannot tell forged WAL from a server's, so the right to append remains the right to damage that database's log. `docs/operating/security.md` says so.
 
 **Tests.** `access.TestFenceRecordNeedsTheFenceRight`, and `logview.TestNodeRecognizesTheAppendsThatChangeAFence` for the format.

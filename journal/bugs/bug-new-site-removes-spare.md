@@ -1,6 +1,6 @@
 # A new site cost each log its spare while another site was down
 
-**Found by** an independent model tester of `sync_sites`, who replaced a lost site as docs/sites.md says.
+**Found by** an independent model tester of `sync_sites`, who replaced a lost site as docs/concepts/sites.md says.
 
 **Symptom.** A log had replicas (2, 2, 1), and the site with one was lost. After the first node of a new site joined, the witnesses removed two healthy replicas.
 Three were left, so one more failed node would have stopped writes. When the lost nodes were removed, two replicas were copied again.

@@ -57,7 +57,7 @@ func listDeclaredNames(t *testing.T, directory, typeName string) (names []string
 
 // A new message needs a decision on who may send it. test/httpapi does the same for routes.
 func TestEveryMessageHasASampleAndARow(t *testing.T) {
-	manual, err := os.ReadFile(filepath.Join(repositoryRoot, "docs/security.md"))
+	manual, err := os.ReadFile(filepath.Join(repositoryRoot, "docs/operating/security.md"))
 	require.NoError(t, err)
 	forger := &forger{current: &topology.View{Configuration: topology.Configuration{CommitSet: []topology.Process{{}}}}}
 	for _, group := range []struct {
@@ -74,7 +74,7 @@ func TestEveryMessageHasASampleAndARow(t *testing.T) {
 		}
 		for _, name := range declared {
 			if !strings.Contains(string(manual), "`"+name+"`") {
-				t.Errorf("docs/security.md does not say who may send `%s`", name)
+				t.Errorf("docs/operating/security.md does not say who may send `%s`", name)
 			}
 		}
 	}

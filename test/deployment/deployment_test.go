@@ -121,7 +121,7 @@ func TestInitAndRunProcesses(t *testing.T) {
 	requireResult(t, w.runCommand("", "read"), 0, "record\n")
 }
 
-// signRequests runs the command in docs/security.md.
+// signRequests runs the command in docs/operating/security.md.
 func (w *workspace) signRequests() {
 	w.t.Helper()
 	w.runScript(`

@@ -12,10 +12,10 @@ import (
 func TestUnitReadsThePasswordFileThatTheDocsName(t *testing.T) {
 	unit, err := os.ReadFile("../../packaging/epochlog@.service.in")
 	require.NoError(t, err)
-	page, err := os.ReadFile("../../docs/postgres.md")
+	page, err := os.ReadFile("../../docs/operating/postgres.md")
 	require.NoError(t, err)
 	home := regexp.MustCompile(`(?m)^Environment=HOME=(.*)$`).FindSubmatch(unit)
 	if home == nil || !strings.Contains(string(page), "`"+string(home[1])+"/.pgpass`") {
-		t.Fatalf("the unit sets HOME with %q, expected the directory of the .pgpass in docs/postgres.md", home)
+		t.Fatalf("the unit sets HOME with %q, expected the directory of the .pgpass in docs/operating/postgres.md", home)
 	}
 }

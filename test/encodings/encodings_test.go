@@ -28,7 +28,7 @@ const (
   3. Write the new form only if the gate's IsOpen accepts the active version, and read both forms. A new field needs omitempty or omitzero.
   4. Run: go test ./test/encodings -update
 
-If you only renamed a Go identifier, edit the golden file by hand. See docs/upgrades.md.`
+If you only renamed a Go identifier, edit the golden file by hand. See docs/operating/upgrades.md.`
 )
 
 // entrySet maps the name of a field, constant or sample to its encoding.

@@ -23,7 +23,7 @@ import (
 	"github.com/epochlog/epochlog/internal/portset"
 )
 
-var updateReference = flag.Bool("update", false, "rewrite the metrics reference in docs/monitoring.md")
+var updateReference = flag.Bool("update", false, "rewrite the metrics reference in docs/operating/monitoring.md")
 
 func TestMetrics(t *testing.T) {
 	t.Parallel()
@@ -138,7 +138,7 @@ func formatReference(t *testing.T, primary, standby, witness, uploader string) s
 
 // checkReference compares the table that ends the page.
 func checkReference(t *testing.T, expected string) {
-	const path, heading = "docs/monitoring.md", "## Metrics reference\n\n"
+	const path, heading = "docs/operating/monitoring.md", "## Metrics reference\n\n"
 	before, actual, _ := strings.Cut(readRepositoryFile(t, path), heading)
 	if *updateReference {
 		require.NoError(t, os.WriteFile(repositoryRoot+"/"+path, []byte(before+heading+expected), 0o600))
@@ -154,10 +154,10 @@ func TestAlertRules(t *testing.T) {
 		command.Dir = repositoryRoot + "/packaging/prometheus"
 		require.NoError(t, command.Run())
 	}
-	scenarios, manual := readRepositoryFile(t, "packaging/prometheus/alerts_test.yml"), readRepositoryFile(t, "docs/monitoring.md")
+	scenarios, manual := readRepositoryFile(t, "packaging/prometheus/alerts_test.yml"), readRepositoryFile(t, "docs/operating/monitoring.md")
 	for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "packaging/prometheus/alerts.yml"), -1) {
 		if !strings.Contains(scenarios, "alertname: "+match[1]+"\n        exp_alerts:") || !strings.Contains(manual, match[1]) {
-			t.Errorf("alert %s needs a scenario in which it fires, and an entry in docs/monitoring.md", match[1])
+			t.Errorf("alert %s needs a scenario in which it fires, and an entry in docs/operating/monitoring.md", match[1])
 		}
 	}
 }

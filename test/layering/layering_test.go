@@ -1,5 +1,5 @@
 // Package layering checks the direction of imports against the package table in
-// docs/architecture.md.
+// docs/internals/architecture.md.
 package layering
 
 import (
@@ -33,7 +33,7 @@ func listPackages(t *testing.T, field string, patterns ...string) map[string][]s
 // readTableRows returns the row index of each package in the table.
 func readTableRows(t *testing.T) map[string]int {
 	t.Helper()
-	page, err := os.ReadFile("../../docs/architecture.md")
+	page, err := os.ReadFile("../../docs/internals/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,17 +51,17 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 	for name, imports := range packages {
 		rowIndex, isListed := rowIndexes[name]
 		if !isListed {
-			t.Errorf("docs/architecture.md has no row for %s", name)
+			t.Errorf("docs/internals/architecture.md has no row for %s", name)
 		}
 		for _, imported := range imports {
 			if importedIndex, isOwn := rowIndexes[imported]; isListed && isOwn && importedIndex < rowIndex {
-				t.Errorf("%s imports %s, which is above it in docs/architecture.md", name, imported)
+				t.Errorf("%s imports %s, which is above it in docs/internals/architecture.md", name, imported)
 			}
 		}
 	}
 	for name := range rowIndexes {
 		if _, exists := packages[name]; !exists {
-			t.Errorf("docs/architecture.md lists %s, which does not exist", name)
+			t.Errorf("docs/internals/architecture.md lists %s, which does not exist", name)
 		}
 	}
 }

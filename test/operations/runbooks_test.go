@@ -24,7 +24,7 @@ var (
 
 const runbookRecordCount = 500
 
-// TestRunbooks runs docs/runbooks.md from top to bottom on one cluster.
+// TestRunbooks runs docs/operating/runbooks.md from top to bottom on one cluster.
 func TestRunbooks(t *testing.T) {
 	t.Parallel()
 	page, prelude := loadRunbooks(t)
@@ -90,7 +90,7 @@ func TestSiteReturnsAfterAnOverrideForkedTheArchive(t *testing.T) {
 // loadRunbooks returns the page, and the shell functions that its runbooks call.
 func loadRunbooks(t *testing.T) (page, prelude string) {
 	t.Helper()
-	page = readFile(t, "../../docs/runbooks.md")
+	page = readFile(t, "../../docs/operating/runbooks.md")
 	introduction, _, _ := strings.Cut(page, "\n## ")
 	return page, readFile(t, "testdata/runbook_prelude.sh") + extractScript(introduction)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
-// Who has which records is read from the files, by the names that docs/formats.md gives them.
+// Who has which records is read from the files, by the names that docs/internals/formats.md gives them.
 
 // maxSegmentRecords bounds the records of one segment.
 const maxSegmentRecords = segmentBytes/recordBytes + 2*maxAppendRecords

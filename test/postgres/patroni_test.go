@@ -32,7 +32,7 @@ var (
 	patroniSeed       = flag.Uint64("patroni-seed", 1, "seed for the order of those faults")
 )
 
-// patroniTemplate is the sample of docs/postgres-failover.md, with short timeouts and this test's addresses.
+// patroniTemplate is the sample of docs/operating/postgres-failover.md, with short timeouts and this test's addresses.
 // A leader demotes itself if one request to etcd takes half of retry_timeout, so that must exceed a stall of the host.
 const patroniTemplate = `scope: test
 name: $name

@@ -89,7 +89,7 @@ func TestSiteLossRunbookUnderPatroni(t *testing.T) {
 }
 
 func loadShellBlocks(t *testing.T, page, heading string, expectedCount int) (blocks []string) {
-	content, err := os.ReadFile(filepath.Join("../../docs", page))
+	content, err := os.ReadFile(filepath.Join("../../docs/operating", page))
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(content), heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")

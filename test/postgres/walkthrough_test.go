@@ -12,7 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
-var runsWalkthrough = flag.Bool("walkthrough", false, "run the commands of docs/postgres-walkthrough.md, which need the ports 5440 to 5443")
+var runsWalkthrough = flag.Bool("walkthrough", false, "run the commands of docs/operating/postgres-walkthrough.md, which need the ports 5440 to 5443")
 
 // walkthroughPreamble stops at the first failure, and then ends whatever the page has started.
 const walkthroughPreamble = `set -e
@@ -24,7 +24,7 @@ func TestPostgresWalkthroughFindsEveryCommit(t *testing.T) {
 	if !*runsWalkthrough {
 		t.Skip("uses fixed ports: pass -walkthrough to run it")
 	}
-	page, err := os.ReadFile("../../docs/postgres-walkthrough.md")
+	page, err := os.ReadFile("../../docs/operating/postgres-walkthrough.md")
 	require.NoError(t, err)
 	script := walkthroughPreamble
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {

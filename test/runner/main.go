@@ -1,4 +1,4 @@
-// Runner runs the checks of a plan, such as .ci/full.toml, on the cores that it is given. See docs/testing.md.
+// Runner runs the checks of a plan, such as .ci/full.toml, on the cores that it is given. See docs/internals/testing.md.
 //
 // It works in three stages, because a starved process is a fault that no test has injected:
 //

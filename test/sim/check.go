@@ -7,7 +7,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-// check names a property. docs/simulator.md defines each.
+// check names a property. docs/internals/simulator.md defines each.
 type check string
 
 const (

@@ -32,7 +32,7 @@ type journalEntry struct {
 	from, to ids.Position
 }
 
-// parseJournalPage follows docs/formats.md. It returns nil for an invalid page.
+// parseJournalPage follows docs/internals/formats.md. It returns nil for an invalid page.
 func parseJournalPage(page []byte) (entries []journalEntry) {
 	const positionOffset, lengthOffset, headerBytes = 16, 152, 160
 	body, err := envelope.Parse(page, wal.FormatVersion)

@@ -1,7 +1,7 @@
 // Package sim is a deterministic simulator of a whole cluster. It runs the
 // production state machines (replication.Node, witness.Core, wal.Log and
 // producer.Producer) on one goroutine, over a seeded network, clocks and disks,
-// and checks every promise after every step. docs/simulator.md is its manual.
+// and checks every promise after every step. docs/internals/simulator.md is its manual.
 //
 //	the world     scheduler, random, host, network, socket, disk
 //	the shells    hostshell, node, diskrequests, link, witness

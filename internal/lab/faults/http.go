@@ -14,7 +14,7 @@ import (
 )
 
 // httpClient is a client of the HTTP interface, with connections of its own. It
-// follows docs/http-api.md and uses none of package httpapi's types.
+// follows docs/reference/http-api.md and uses none of package httpapi's types.
 type httpClient struct {
 	log    *logSession
 	client *http.Client

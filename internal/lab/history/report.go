@@ -9,7 +9,7 @@ import (
 // Promise is the number of one of the service's guarantees.
 type Promise int
 
-// The promises, numbered as in docs/guarantees.md.
+// The promises, numbered as in docs/concepts/guarantees.md.
 const (
 	PromiseSavedOnCommitSet Promise = iota + 1
 	PromiseSurvivesFailover

@@ -1,5 +1,5 @@
 // Package knownbug marks a test's assertion as expected to fail while a bug is open.
-// Each issue parameter is the start of an entry in docs/known-issues.md, or under "Known issues" or "Limits" in README.md.
+// Each issue parameter is the start of an entry in docs/reference/known-issues.md, or under "Known issues" or "Limits" in README.md.
 package knownbug
 
 import "regexp"
@@ -16,7 +16,7 @@ type Test interface {
 func ExpectFailure(t Test, issue, pattern string, err error) {
 	t.Helper()
 	if err == nil {
-		t.Errorf("the known issue %q no longer shows; remove this mark and its entry in README.md or docs/known-issues.md", issue)
+		t.Errorf("the known issue %q no longer shows; remove this mark and its entry in README.md or docs/reference/known-issues.md", issue)
 	}
 	AllowFailure(t, issue, pattern, err)
 }

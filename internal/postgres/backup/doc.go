@@ -1,5 +1,5 @@
 // Package backup keeps base backups of a PostgreSQL database in the archive of its log.
-// docs/formats.md describes the objects, and journal/postgres-backups.md the reasons.
+// docs/internals/formats.md describes the objects, and journal/postgres-backups.md the reasons.
 //
 // These invariants hold for any number of concurrent commands:
 //

@@ -6,7 +6,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-// This file has the arithmetic of the policy key sync_sites. See docs/sites.md and journal/sync-sites.md.
+// This file has the arithmetic of the policy key sync_sites. See docs/concepts/sites.md and journal/sync-sites.md.
 
 // GetSyncSites returns the least count of sites that the commit set spans.
 func (p *Policy) GetSyncSites() int { return max(1, p.SyncSites) }

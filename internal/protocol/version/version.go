@@ -1,4 +1,4 @@
-// Package version lets two consecutive releases run in one cluster. docs/upgrades.md is the manual.
+// Package version lets two consecutive releases run in one cluster. docs/operating/upgrades.md is the manual.
 //
 // The rules:
 //

@@ -1,5 +1,5 @@
 // Package archive keeps finished segments of a log in an object store, and reads them back.
-// docs/formats.md describes the objects, and journal/archive.md the reasons.
+// docs/internals/formats.md describes the objects, and journal/archive.md the reasons.
 //
 // These invariants hold at every moment, for any number of uploaders:
 //

@@ -14,6 +14,6 @@ func TestKeyAndIndexOfASegmentNeverChange(t *testing.T) {
 	const expected = "log/segments/0000000/000/000/0000000000000004-0000000000000003-0000000000000002-0000000000000001-" +
 		"0000000000000005-00000006-0000000000000007.v1.log cd71870d1800000001000000010000000000000002000000000000000800000000000000"
 	if actual := fmt.Sprintf("%s %x", segment.formatKey("log"), index.encode()); actual != expected {
-		t.Errorf("the segment is encoded as\n%s\nexpected\n%s\nWrite a new form only behind a gate; see docs/upgrades.md.", actual, expected)
+		t.Errorf("the segment is encoded as\n%s\nexpected\n%s\nWrite a new form only behind a gate; see docs/operating/upgrades.md.", actual, expected)
 	}
 }

@@ -1,5 +1,5 @@
 // Package wal stores the logs of one data node. Each is a directory of segment files,
-// and its most recent batches in memory. docs/formats.md describes the files.
+// and its most recent batches in memory. docs/internals/formats.md describes the files.
 //
 // These invariants hold on disk at every moment:
 //
