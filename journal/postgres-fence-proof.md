@@ -25,7 +25,7 @@ So a stored check of a pinned server stays true until the log's WAL has such a t
 
 The receiver stores the change in the same append as the commit. A check removes it once the check's snapshot shows that transaction. If the server is lost in between, the replica shows the result of one change after its replay. The first version trusted any replica for that, but one that is ahead of the log may already show the reset.
 A session can start within a record. The first version counted each such record as a change, on the guess that this costs one check. Under Patroni with three members and pgbench's load, a later failover left
-five connections `unverified` although no default had changed. Presumably short sessions had each added such a change before a check removed the previous one. So a session now first scans the log's last 16 pages, and only a longer record counts, once, at its end.
+five connections `unverified` although no default had changed. Presumably short sessions had each added such a change before a check removed the previous one. So a session now [first reads that record's start](bugs/bug-long-record-refuses-the-fence.md) from the log.
 The scan runs at 5.7 GB/s on records of 72 bytes (`BenchmarkScanner`). The size of `xl_xact_stats_item` differs in PostgreSQL 18, and the page's magic number tells which applies. A commit record that cannot be parsed counts as a change.
 
 ## Two changes between two checks

@@ -413,28 +413,33 @@ func TestPostgresReplicaThatIsAheadOfTheLogHidesNoDefault(t *testing.T) {
 
 func TestPostgresSessionThatStartsWithinARecordFindsNoChange(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, nil)
-	f.initDatabase("primary", smallSegments)
-	primary := f.startServer("primary", synchronousSetting, keepWALSetting).awaitWritable()
-	link, receiver := f.startProxiedReceiver(primary)
-	receiver.stop(syscall.SIGKILL)
-	primary.awaitSynchronousStandbys(0)
+	for _, recordBytes := range []int{50000, 1500000} {
+		t.Run(fmt.Sprint("recordBytes=", recordBytes), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			f.initDatabase("primary", smallSegments)
+			primary := f.startServer("primary", synchronousSetting, keepWALSetting).awaitWritable()
+			link, receiver := f.startProxiedReceiver(primary)
+			receiver.stop(syscall.SIGKILL)
+			primary.awaitSynchronousStandbys(0)
 
-	// A walsender cuts a backlog at pages. This receiver ends after its first messages.
-	primary.executeLocally("PERFORM pg_logical_emit_message(true, '', repeat('x', 50000)) FROM generate_series(1, 30)")
-	link.bytesPerSecond.Store(512 << 10)
-	confirmedLSN := primary.getValue("SELECT restart_lsn::text FROM pg_replication_slots")
-	receiver = f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
-	primary.awaitCondition("restart_lsn > '" + confirmedLSN + "'::pg_lsn + (64 << 10) FROM pg_replication_slots")
-	receiver.stop(syscall.SIGKILL)
-	link.bytesPerSecond.Store(0)
-	f.startReceiver(primary)
-	// A page header can split one copy of the text.
-	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_logical_emit_message(true, '', repeat('last ' || 'record', 2))")
-	f.awaitStoredRecord(func(data []byte) bool {
-		if bytes.Contains(data, []byte(`"changes"`)) {
-			t.Fatalf("the log has the state %q, expected no change", data)
-		}
-		return bytes.Contains(data, []byte("last record"))
-	})
+			// A walsender cuts a backlog at pages. This receiver ends after its first messages.
+			startLSN := primary.getValue("SELECT pg_current_wal_lsn()::text")
+			primary.executeLocally(fmt.Sprintf("PERFORM pg_logical_emit_message(true, '', repeat('x', %d)) FROM generate_series(1, %d)", recordBytes, 1500000/recordBytes))
+			link.bytesPerSecond.Store(512 << 10)
+			receiver = f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+			primary.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE write_lsn > '" + startLSN + "'::pg_lsn + (256 << 10)")
+			receiver.stop(syscall.SIGKILL)
+			link.bytesPerSecond.Store(0)
+			f.startReceiver(primary)
+			// A page header can split one copy of the text.
+			primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_logical_emit_message(true, '', repeat('last ' || 'record', 2))")
+			f.awaitStoredRecord(func(data []byte) bool {
+				if bytes.Contains(data, []byte(`"changes"`)) {
+					t.Fatalf("the log has the state %q, expected no change", data)
+				}
+				return bytes.Contains(data, []byte("last record"))
+			})
+		})
+	}
 }

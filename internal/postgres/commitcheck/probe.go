@@ -119,8 +119,8 @@ func (p *Probe) ScanUnsavedWAL(ctx context.Context, view *logview.View, checked 
 	}
 	ctx, cancel := context.WithTimeout(ctx, pgserver.SettingsTimeout)
 	defer cancel()
-	scanner := walformat.ChangeScanner{Format: checked.Format}
-	for from := getUnsavedStart(view, checked); from < checked.Flushed.LSN; {
+	from := getUnsavedStart(view, checked)
+	for scanner := view.ResumeScanner(ctx, checked.Format, checked.History, from); from < checked.Flushed.LSN; {
 		to := min(checked.GetSegmentStart(from)+checked.SegmentBytes, checked.Flushed.LSN)
 		wal, err := checked.ReadWAL(ctx, from, to)
 		if err != nil {

@@ -23,8 +23,8 @@ type Cursor struct {
 	Limit walformat.LSN
 	// HasPrefix is true if the log holds the WAL just before next.
 	HasPrefix bool
-	// PrecedingPages is WAL that ends at Next, if a record may continue there. It need not reach back to that record's start.
-	PrecedingPages []byte
+	// Scanner finds the changes of the catalog from Next on. Advance does not use it.
+	Scanner walformat.ChangeScanner
 	// Fence, if in force, is repeated after each append. A promoted
 	// server may send more WAL of the old timeline, which must stay fenced.
 	Fence Fence

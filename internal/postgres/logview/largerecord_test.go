@@ -40,11 +40,16 @@ func newLargeRecordLog(length walformat.LSN) (wal []byte, log gappedLog) {
 		putField(page+walformat.PageRemainderIndex, remainder)
 		remainder -= walformat.DefaultPageBytes - testFormat.GetPageHeaderBytes(page)
 	}
+	return wal, encodeLargeRecordLog(wal)
+}
+
+// encodeLargeRecordLog returns a log of wal, which starts at largeRecordStart.
+func encodeLargeRecordLog(wal []byte) (log gappedLog) {
 	for c, rest := (&logview.Cursor{Database: logtest.Database, Next: walformat.Position{Timeline: 1, LSN: largeRecordStart}}), wal; len(rest) > 0; rest = wal[c.Next.LSN-largeRecordStart:] {
 		records, _ := c.Advance(new([]byte), rest[:min(len(rest), 128<<10)])
 		log = append(log, records...)
 	}
-	return wal, log
+	return log
 }
 
 func TestSkipBytesAgreesWithTheHeadersOfEachPage(t *testing.T) {

@@ -32,8 +32,6 @@ const (
 	maxLogRetryDelay = time.Second
 	// stableDuration is the length of an attempt whose failure is news, even if it is the previous one.
 	stableDuration = 10 * time.Second
-	// precedingPageCount covers nearly any record. precedingPagesTimeout bounds how long commits wait for those pages.
-	precedingPageCount, precedingPagesTimeout = 16, 2 * time.Second
 )
 
 var errRecordLimit = errors.New("a record of the log cannot hold a page of WAL")
@@ -339,7 +337,7 @@ func (r *receiver) findStartIn(
 		if err != nil {
 			return resumed, state, err
 		}
-		resumed.PrecedingPages = readPrecedingPages(ctx, a, source, resumed.Next.LSN)
+		resumed.Scanner = a.ResumeScanner(ctx, source.Format, source.History, resumed.Next.LSN)
 		if resumed.StoredState, resumed.SectionState = cmp.Or(a.TailState, sectionState), sectionState; source.Flushed.Timeline > a.Last.Timeline {
 			// After a point-in-time recovery, the server lacks the later changes.
 			changes := slices.DeleteFunc(state.Changes, func(change walformat.CatalogChange) bool { return change.LSN >= resumed.Next.LSN })
@@ -356,22 +354,6 @@ func (r *receiver) findStartIn(
 		resumed, err = planStart(a.EndOffset, primary, source)
 	}
 	return resumed, state, err
-}
-
-// readPrecedingPages returns the PrecedingPages of a cursor at end, or nil if the log does not supply them.
-// The scanner then takes the record that continues at end for a change of the catalog.
-func readPrecedingPages(ctx context.Context, a *logview.View, source *pgserver.Server, end walformat.LSN) []byte {
-	from := max(end-min(end, precedingPageCount*source.PageBytes), source.GetNextPage(a.First.LSN))
-	if end%source.PageBytes != 0 || from >= end {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, precedingPagesTimeout)
-	defer cancel()
-	wal, err := a.ReadWAL(ctx, source.History, from, end)
-	if err != nil {
-		return nil
-	}
-	return wal
 }
 
 // checkRefusedSource checks the settings of the server at the last source's address, and adds the result to refusal.

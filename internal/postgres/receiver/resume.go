@@ -10,6 +10,7 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/lineage"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -29,7 +30,7 @@ func planStart(endOffset client.Offset, primary *wire.ReceiverStatus, source *pg
 	}
 	source.UniqueLSN, source.UniqueEnd = 0, 0
 	start := lineage.NewCursor(source, source.GetSegmentStart(cmp.Or(source.SlotStart, source.Flushed.LSN)), endOffset)
-	start.StartAfter = primary.LastCursor
+	start.StartAfter, start.Scanner = primary.LastCursor, walformat.ChangeScanner{Format: source.Format}
 	return start, nil
 }
 

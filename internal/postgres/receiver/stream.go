@@ -59,8 +59,7 @@ type stream struct {
 	reports  *reporter
 	shared   *sharedState
 	markers  *lineage.MarkerWriter
-	// scanner finds the changes of the catalog. Those before minChangeLSN precede the database's first check.
-	scanner      walformat.ChangeScanner
+	// Changes of the catalog before minChangeLSN precede the database's first check.
 	minChangeLSN walformat.LSN
 	// appendedLimit is the flushLimit that applies once the appends so far are saved.
 	appendedLimit walformat.LSN
@@ -107,11 +106,9 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 		Cursor: start, conn: hijacked.Conn, frontend: hijacked.Frontend,
 		pipeline: r.log.NewPipeline(ctx, getSocket(hijacked.Conn), start.StartAfter),
 		reports:  r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel, input: source.Host.Input,
-		shared: shared, markers: markers, scanner: walformat.ChangeScanner{Format: source.Format}, isSlotAwaited: &r.isSlotAwaited,
+		shared: shared, markers: markers, isSlotAwaited: &r.isSlotAwaited,
 	}
-	// The log's state already has the changes that end in these pages.
-	s.scanner.Scan(s.Next.LSN-walformat.LSN(len(s.PrecedingPages)), s.PrecedingPages)
-	s.scanner.UniqueStart, s.scanner.UniqueEnd = source.UniqueLSN, source.UniqueEnd
+	s.Scanner.UniqueStart, s.Scanner.UniqueEnd = source.UniqueLSN, source.UniqueEnd
 	s.appendedLimit = lineage.GetFlushLimit(source.Format, source.UniqueLSN, source.UniqueEnd)
 	if s.HasPrefix {
 		s.reportSaved(s.Next.LSN, s.appendedLimit)
@@ -221,7 +218,7 @@ func (s *stream) handleCopyData(data []byte) error {
 		}
 		s.reports.serverLSN.Store(uint64(message.ServerWALEnd))
 		err = s.appendWAL(message.WALStart, message.WALData) // Commits wait for it, so it comes first.
-		s.markers.NoteWAL(message.WALStart, message.WALData, s.scanner.UniqueEnd)
+		s.markers.NoteWAL(message.WALStart, message.WALData, s.Scanner.UniqueEnd)
 		return err
 	case len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
 		message, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
@@ -242,7 +239,7 @@ func (s *stream) appendWAL(lsn walformat.LSN, data []byte) error {
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	data = data[:min(walformat.LSN(len(data)), s.Limit-lsn)]
-	for _, change := range s.scanner.Scan(lsn, data) {
+	for _, change := range s.Scanner.Scan(lsn, data) {
 		if change.LSN >= s.minChangeLSN {
 			s.shared.addChange(change)
 		}
@@ -251,8 +248,8 @@ func (s *stream) appendWAL(lsn walformat.LSN, data []byte) error {
 	for len(data) > 0 && s.logFailure.Load() == nil {
 		var records [][]byte
 		records, data = s.Advance(&s.buffer, data)
-		if s.scanner.UniqueEnd <= s.Next.LSN { // Otherwise a later append completes that record.
-			s.appendedLimit = lineage.GetFlushLimit(s.scanner.Format, s.scanner.UniqueStart, s.scanner.UniqueEnd)
+		if s.Scanner.UniqueEnd <= s.Next.LSN { // Otherwise a later append completes that record.
+			s.appendedLimit = lineage.GetFlushLimit(s.Scanner.Format, s.Scanner.UniqueStart, s.Scanner.UniqueEnd)
 		}
 		s.appendRecords(records...)
 	}
@@ -371,7 +368,7 @@ func (s *stream) sendStatus(requestReply bool) {
 		return // The connection may belong to the next stream.
 	}
 	s.confirmed = max(s.confirmed, min(s.saved, s.shared.getConfirmationLimit()))
-	flushed := lineage.ApplyFlushLimit(s.scanner.Format, s.confirmed, s.flushLimit)
+	flushed := lineage.ApplyFlushLimit(s.Scanner.Format, s.confirmed, s.flushLimit)
 	if flushed < s.confirmed && s.isSlotAwaited.Load() {
 		flushed = s.confirmed
 	} else if flushed < s.confirmed && s.confirmed == s.awaitedLSN {

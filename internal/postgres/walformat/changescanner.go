@@ -48,7 +48,7 @@ type ChangeScanner struct {
 
 // Scan takes the WAL at lsn, which follows that of the previous call. Like a walsender's message, it starts and ends
 // between records or between pages. It returns the changes whose records end in it. A record whose start the scanner
-// has not seen counts as one.
+// has not seen counts as one. After a record's header, the caller may omit pages that lie within it, unless IsInCommit.
 func (s *ChangeScanner) Scan(lsn LSN, wal []byte) (changes []CatalogChange) {
 	for len(wal) > 0 {
 		page := wal[:min(LSN(len(wal)), s.PageBytes-lsn%s.PageBytes)]
@@ -68,8 +68,8 @@ func (s *ChangeScanner) scanPage(changes []CatalogChange, lsn LSN, page []byte) 
 		s.magic = binary.NativeEndian.Uint16(page)
 		if header.Flags&FlagContinuation == 0 {
 			s.remainingBytes, s.isPartial = 0, false // A crash may have aborted the record.
-		} else if !s.isStarted {
-			s.recordLSN, s.remainingBytes, s.isPartial = lsn, LSN(binary.NativeEndian.Uint32(page[PageRemainderIndex:])), true
+		} else if s.remainingBytes = LSN(binary.NativeEndian.Uint32(page[PageRemainderIndex:])); !s.isStarted {
+			s.recordLSN, s.isPartial = lsn, true
 		}
 		lsn += headerBytes
 	}
@@ -93,7 +93,7 @@ func (s *ChangeScanner) scanPage(changes []CatalogChange, lsn LSN, page []byte) 
 		if s.isPartial && s.remainingBytes == 0 {
 			changes, s.isPartial = append(changes, CatalogChange{LSN: s.recordLSN}), false
 			continue
-		} else if s.isPartial || !s.isInCommit() {
+		} else if !s.IsInCommit() {
 			continue
 		}
 		s.record = append(s.record, part[headerPartBytes:]...)
@@ -106,8 +106,9 @@ func (s *ChangeScanner) scanPage(changes []CatalogChange, lsn LSN, page []byte) 
 	return changes
 }
 
-func (s *ChangeScanner) isInCommit() bool {
-	if len(s.record) < RecordHeaderBytes {
+// IsInCommit reports whether the latest record is known to be a commit that may have invalidations.
+func (s *ChangeScanner) IsInCommit() bool {
+	if s.isPartial || len(s.record) < RecordHeaderBytes {
 		return false
 	}
 	parsedType := parseRecordType(s.record)
