@@ -157,7 +157,7 @@ func TestPostgresRefusesACopyWithAnEqualCheckpointThatIsPromotedAfterAFence(t *t
 	f.expectUnproven(diverged)
 }
 
-// The README states this limit. The copy can replay a later commit of the database, since its own records have the same lengths.
+// docs/concepts/limits.md states this limit. The copy can replay a later commit of the database, since its own records have the same lengths.
 func TestPostgresCannotTellACopyThatHasReplayedALaterCommit(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)

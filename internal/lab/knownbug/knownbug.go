@@ -1,5 +1,6 @@
 // Package knownbug marks a test's assertion as expected to fail while a bug is open.
-// Each issue parameter is the start of an entry in docs/reference/known-issues.md, or under "Known issues" or "Limits" in README.md.
+// Each issue parameter is the start of an entry in docs/reference/known-issues.md, or under "Known issues" in README.md,
+// or a heading of docs/concepts/limits.md.
 package knownbug
 
 import "regexp"
