@@ -46,3 +46,20 @@ func TestIdleLogIsListedBeforeItsNodesReleaseIt(t *testing.T) {
 		c.isLoadEnabled = true
 	})
 }
+
+// An expiry is due again whenever a pass ends, and its turn is a minute away.
+func TestDeferredExpiryDoesNotStopTheReleaseOfAnIdleLog(t *testing.T) {
+	configure := func(p *parameters) {
+		useArchiveWithRoom(p)
+		p.policy.History, p.policy.Archive.Age, p.auditSpacing = topology.HistoryWindow{UntilTrim: true}, time.Millisecond, time.Minute
+	}
+	runScenario(t, configure, func(c *scenario) {
+		c.saveBytes(8 << 10)
+		c.stopLoad()
+		c.runFor(15 * time.Second) // The log has had its turn.
+		first := c.findObject(1)
+		c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
+		c.waitFor("the nodes release the log", func() bool { return c.haveRunningNodesReleased(first.End.Position) })
+		c.isLoadEnabled = true
+	})
+}

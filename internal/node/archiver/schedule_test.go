@@ -100,6 +100,25 @@ func TestFewLogsWaitForNoTurn(t *testing.T) {
 	}
 }
 
+// The primary samples the report, so it must say that the listing is current until the order changes.
+func TestAuditIsNotLateAgainWhileAReleaseAwaitsIt(t *testing.T) {
+	h := newIdleHost(t, 1)
+	worker := h.workers[0]
+	h.schedule.getQueues("").audits.nextAt = h.now.Add(time.Hour)
+	h.advance(2 * checkInterval)
+	require.Equal(t, "IsAuditLate before the order", worker.GetReport().IsAuditLate, true)
+	worker.HandleOrder(&wire.ArchiveOrder{Assignment: 1, Epoch: 1, NeedsAudit: true})
+	for index := range 3 {
+		h.advance(auditSpacing)
+		require.Equal(t, "IsAuditLate during the order", worker.GetReport().IsAuditLate, false)
+		require.Equal(t, "audit count", h.auditCounts[0], index+1)
+		h.now = h.now.Add(checkInterval) // As after a listing that took this long.
+	}
+	worker.HandleOrder(&wire.ArchiveOrder{Assignment: 1, Epoch: 1})
+	h.advance(auditSpacing)
+	require.Equal(t, "IsAuditLate after the order", worker.GetReport().IsAuditLate, true)
+}
+
 func TestEveryLogLearnsSoonOfAnOutageAndItsEnd(t *testing.T) {
 	h := newIdleHost(t, 500)
 	h.advance(20 * time.Second)

@@ -315,15 +315,21 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	return jobs
 }
 
-// scheduleAudit defers an idle log's audit until its turn, unless a release awaits it.
+// scheduleAudit defers an idle log's periodic work until its turn. No audit is deferred while a release
+// awaits one, or the report could be late again before the primary has seen that it was not.
 func (w *Worker) scheduleAudit(now time.Time, task *archive.Task, audits *queue) {
-	task.ForcesAudit = w.order.NeedsAudit && w.report.IsAuditLate
-	if task.ForcesAudit {
+	if task.ForcesAudit = w.order.NeedsAudit && w.report.IsAuditLate; task.ForcesAudit {
 		return
 	}
-	needsTurn := w.uploader.NeedsTurn(task)
-	task.DefersPeriodicWork = !needsTurn || !audits.take(now, &w.auditTurn)
-	w.report.IsAuditLate = w.report.IsAuditLate || needsTurn && task.DefersPeriodicWork
+	task.DefersPeriodicWork = !w.uploader.NeedsTurn(task) || !audits.take(now, &w.auditTurn)
+	if !w.uploader.IsAuditDeferred(task) {
+		return
+	}
+	if w.order.NeedsAudit {
+		task.ForcesAudit = true
+	} else {
+		w.report.IsAuditLate = true
+	}
 }
 
 func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {

@@ -82,7 +82,7 @@ func (t *Task) listLocalRanges(source SegmentFinder) ids.RangeSet {
 }
 
 // Uploader keeps one branch of one log in the store: it adds new segments, stores again whatever
-// is lost, and expires old ones. Every method but HasWork and NeedsTurn may overlap a call of Advance.
+// is lost, and expires old ones. Every method but HasWork, NeedsTurn and IsAuditDeferred may overlap a call of Advance.
 type Uploader struct {
 	inventory
 	audit   auditState
@@ -160,6 +160,13 @@ func (u *Uploader) NeedsTurn(task *Task) bool {
 	granted, deferred := *task, *task
 	granted.DefersPeriodicWork, deferred.DefersPeriodicWork = false, true
 	return u.isAuditDue(&granted) != u.isAuditDue(&deferred) || u.isExpiryDue(&granted) != u.isExpiryDue(&deferred)
+}
+
+// IsAuditDeferred reports whether an audit would be due without task.DefersPeriodicWork, and is not with it.
+func (u *Uploader) IsAuditDeferred(task *Task) bool {
+	granted := *task
+	granted.DefersPeriodicWork = false
+	return u.isAuditDue(&granted) && !u.isAuditDue(task)
 }
 
 // isDeferred is false for a log that has uploaded since its last audit, since the nodes are about to release those segments.
