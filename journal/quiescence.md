@@ -15,7 +15,7 @@ Its heap had 62 MB of cache, one 64 KiB chunk for each log, and 40 MB for the qu
 
 ## The design
 
-`go doc ./internal/node/quiescence` has the rules, and [the architecture](../docs/internals/architecture.md#idle-logs) what wakes a log.
+`go doc ./internal/node/quiescence` has the rules, and [the architecture](../docs/internals/heuristics.md#idle-logs) what wakes a log.
 
 **The heartbeat carries the starts and ends itself.** The first plan was to end quiescence with a frame of the link, and to keep the heartbeat behind
 it in the connection's queue. That is only as right as every later change to that queue, which already lets frames overtake, and the simulator has no such queue to test.
