@@ -234,9 +234,6 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 		if f.forbidsAppointment && outcome.Evidence != nil {
 			return nil, false, withExitStatus(exitRefused, fmt.Errorf("--appointee is empty, but the override now appoints %s; repeat the dry run", outcome.Evidence.Appointee))
 		}
-		if change.Kind == topology.KindAllowDataLoss && outcome.Evidence == nil {
-			change, outcome = preferTrustDisks(ctx, client, change, outcome)
-		}
 		if len(outcome.HistoryLoss) > 0 && !change.AllowHistoryLoss {
 			return nil, false, withExitStatus(exitRefused, topology.RefuseHistoryLoss(change.Name, outcome.HistoryLoss))
 		}
@@ -253,6 +250,9 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 				change.Name, change.Offset = evidence.Appointee, evidence.EndOffset
 			} else {
 				change.Value = topology.AppointNobody
+				if !outcome.GivesUpEpochs { // That kind is refused if the node with the lost epochs stops answering.
+					change.Kind = topology.KindTrustDisks
+				}
 			}
 			if f.ifEpoch == 0 {
 				submit = client.SubmitAcrossTrims
@@ -261,17 +261,6 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 	}
 	outcome, err = submit(ctx, change)
 	return outcome, isShown, classifyChangeError(err)
-}
-
-// preferTrustDisks returns the weaker override and its plan, if that ends the witnesses' halt too.
-// It is refused if the node with the lost epochs falls silent, whereas change would then give them up.
-func preferTrustDisks(ctx context.Context, client *admin.Client, change topology.Change, plan *admin.Outcome) (topology.Change, *admin.Outcome) {
-	weaker := change
-	weaker.Kind = topology.KindTrustDisks
-	if weakerPlan, err := client.PlanChange(ctx, weaker); err == nil && weakerPlan.Evidence == nil {
-		return weaker, weakerPlan
-	}
-	return change, plan
 }
 
 // confirmPlan never reads a script's stdin, which may stay open or hold its data.

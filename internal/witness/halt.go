@@ -171,6 +171,12 @@ func (c *Core) resolveOverride(change *topology.Change) error {
 	return nil
 }
 
+// needsDataLoss reports whether topology.KindTrustDisks would not resolve to recovery on the evidence of survey.
+func (c *Core) needsDataLoss(recovery topology.Kind, survey *round) bool {
+	weaker := topology.Change{Kind: topology.KindTrustDisks, Evidence: c.collectEvidence(survey)}
+	return c.resolveOverride(&weaker) != nil || weaker.Kind != recovery
+}
+
 // chooseAdoptedRecord sets evidence.Configuration, the newest lost record on a reachable node or nil, to the one that ends cause.
 // Only mayLoseData goes on without the epoch of cause, which holders may have. It returns nil, or what the log waits for.
 func chooseAdoptedRecord(current *topology.View, cause halt, holders []string, evidence *topology.Evidence, mayLoseData bool) *blocker {

@@ -103,6 +103,7 @@ func TestOverrideThatWasPlannedToAppointNobodyAppointsNobody(t *testing.T) {
 	plan, err := c.submitRequest("w3", request)
 	require.NoError(t, err)
 	require.Equal(t, "the appointment in the plan", plan.Evidence, nil)
+	require.Equal(t, "GivesUpEpochs of the plan", plan.GivesUpEpochs, true)
 
 	applyToNames(mainNodes, c.killHost)
 	c.runFor(3 * time.Second)
@@ -110,4 +111,31 @@ func TestOverrideThatWasPlannedToAppointNobodyAppointsNobody(t *testing.T) {
 	_, err = c.submitRequest("w3", request)
 	require.ErrorContains(t, err, "planned to appoint nobody")
 	require.Equal(t, "the term", c.newest.Term, plan.Previous.Term)
+}
+
+func TestPlanOfARecoverySaysWhetherItGivesUpEpochs(t *testing.T) {
+	t.Parallel()
+	c := newHealthyCluster(t, 1)
+	restoreImages := c.saveWitnessImages()
+	c.killHost("west-1")
+	c.requireChange(topology.DefaultLogName)
+	c.runFor(time.Second)
+	restoreImages()
+	c.startHost("west-1")
+	c.waitUntil("the witnesses halt", 10*time.Second, func() bool { return c.findLeader() != "" && c.getLeaderState().Halt != nil })
+	request := Request{Change: topology.Change{Kind: topology.KindAllowDataLoss, Value: topology.AppointNobody}, DryRun: true}
+	require.Equal(t, "GivesUpEpochs while nodes with the lost epoch run", c.requirePlan(request).GivesUpEpochs, false)
+
+	applyToNames([]string{"main-1", "main-2", "main-3", "east-1"}, c.killHost)
+	require.Equal(t, "GivesUpEpochs without those nodes", c.requirePlan(request).GivesUpEpochs, true)
+	request.Change.Kind, request.DryRun = topology.KindTrustDisks, false
+	_, err := c.submitRequest("w3", request)
+	require.ErrorContains(t, err, "no reachable data node has that epoch")
+}
+
+func (c *cluster) requirePlan(request Request) Result {
+	c.t.Helper()
+	plan, err := c.submitRequest("w3", request)
+	require.NoError(c.t, err)
+	return plan
 }

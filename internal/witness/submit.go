@@ -53,6 +53,8 @@ type Result struct {
 	Summary string `json:"summary,omitempty"`
 	// Evidence is set for an override, even one that is refused.
 	Evidence *Evidence `json:"evidence,omitempty"`
+	// GivesUpEpochs is true for a recovery of the witnesses that only topology.KindAllowDataLoss permits.
+	GivesUpEpochs bool `json:"gives_up_epochs,omitempty"`
 }
 
 // Outcome is the answer to one Request. Err is a *topology.RefusalError, or matches ErrUnknownLog,
@@ -299,6 +301,7 @@ func (c *Core) decideSubmission(pending *submission) {
 		return
 	}
 	result.Current, result.Summary = next, topology.NewHistoryEntry(current, next, change).Summary
+	result.GivesUpEpochs = change.Kind.IsRecovery() && c.needsDataLoss(change.Kind, pending.round)
 	c.forwardSubmission(pending, change, result)
 }
 

@@ -9,3 +9,7 @@
   an earlier one, so `--appointee` and `--min-offset` carry the dry run's result, and the runbook passes them. Its first version failed on restarted witnesses, whose dry run has no
   appointee; an empty one now permits only their recovery.
 - **Test:** `fault.TestOverrideCommitsOnlyTheConfirmedAppointment`, `fault.TestOverrideCommitsOnlyTheConfirmedAdoption`, `witness.TestConfirmedAppointmentDoesNotBecomeAnAdoption`.
+- **A second dry run:** the client first found out whether `--trust-disks` sufficed by planning that too. If the node fell silent between the two, or the second failed for any
+  other reason, it showed the adoption and sent `--allow-data-loss`, which then skipped the epochs. The witness now decides both on one round's evidence and returns `gives_up_epochs`,
+  which the plan also shows: the summaries of an adoption with and without a skip were the same. Binding the commit to the exact step was not built, since it would also refuse a node's return.
+  Tests: `cli.TestRecoveryOfWitnessesPermitsDataLossOnlyIfItsPlanDid`, `witness.TestPlanOfARecoverySaysWhetherItGivesUpEpochs`.

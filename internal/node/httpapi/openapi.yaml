@@ -848,6 +848,7 @@ components:
         notes: {type: array, items: {type: string}}
         risks: {type: array, items: {type: string}, description: What the change destroys or weakens. Read them in a dry run first.}
         evidence: {type: object, description: The reports on which an override appoints a primary.}
+        gives_up_epochs: {type: boolean, description: The override recovers the witnesses in a way that only allow_data_loss permits.}
         configuration: {$ref: "#/components/schemas/Configuration"}
     HistoryEntry:
       type: object

@@ -40,6 +40,8 @@ type Outcome struct {
 	HistoryLoss []topology.OffsetRange `json:"history_loss,omitempty"`
 	// Evidence is what a failover override appoints a primary on.
 	Evidence *witness.Evidence `json:"evidence,omitempty"`
+	// GivesUpEpochs is witness.Result.GivesUpEpochs.
+	GivesUpEpochs bool `json:"gives_up_epochs,omitempty"`
 	// Configuration is the configuration of Epoch.
 	Configuration *topology.View `json:"configuration,omitempty"`
 }
@@ -72,7 +74,7 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 	plan := planner{
 		Outcome: &Outcome{
 			AlreadyDone: result.AlreadyDone, PreviousEpoch: result.Previous.Epoch, Epoch: result.Current.Epoch,
-			Summary: result.Summary, Evidence: result.Evidence, Configuration: result.Current,
+			Summary: result.Summary, Evidence: result.Evidence, GivesUpEpochs: result.GivesUpEpochs, Configuration: result.Current,
 		},
 		status: status, change: change, previous: result.Previous, next: result.Current,
 	}
@@ -316,6 +318,11 @@ func (p planner) describeOverride() {
 	// Halted witnesses turn the override into an adoption, which appoints nobody.
 	if p.Evidence == nil {
 		p.addRisk("the witnesses continue from a data node's configuration; any later epoch that no reachable node knows is lost, and so may be the records saved in it")
+		if p.GivesUpEpochs {
+			p.addRisk("this gives up epochs that a data node has or may have, which --trust-disks refuses to do")
+		} else if p.change.Kind == topology.KindAllowDataLoss {
+			p.addNote("--trust-disks does the same now, and is refused if a data node with the lost epochs stops answering")
+		}
 		if p.next.ForcedTerm != p.previous.ForcedTerm && p.next.Primary() != p.previous.Primary() {
 			p.addRisk("that configuration follows an override, which gave up any record that %s has saved since", p.previous.FindMember(p.previous.Primary().Member).Name)
 		}
