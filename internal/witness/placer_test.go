@@ -307,3 +307,19 @@ func TestBlockedMoveDoesNotHoldUpARebalance(t *testing.T) {
 		return placement.IsMoving(&view.Configuration)
 	}), true)
 }
+
+func TestRebalanceWaitsForTheFirstProbeOfANewNode(t *testing.T) {
+	c := newPlacerCluster(t, 1)
+	c.createLogsInMain(8, 3)
+	added := c.addHost("main-4", "main", false)
+	c.startHost(added.Name)
+	added.frozen = true
+	c.commitChange(topology.Change{
+		Kind: topology.KindAddStandby, Member: topology.Member{Name: added.Name, Site: "main", Address: added.Address, SyncEligible: true},
+	})
+	c.commitChange(topology.Change{Kind: topology.KindRebalance})
+	c.runFor(2 * standbyProbeInterval)
+	c.resumeHost(added.Name)
+	c.waitUntil("the rebalance has ended", time.Minute, func() bool { return !c.newest.IsRebalancing })
+	require.Equal(t, "the replicas on the new node", c.countMembers(isAnyMember)[added.Name], 6)
+}

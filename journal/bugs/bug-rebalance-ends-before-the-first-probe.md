@@ -6,4 +6,4 @@
 
 **Fix.** While a node is not known to be reachable, a rebalance ends only three probe intervals after the cluster's last change.
 
-**Test.** Only that one, which meets the race rarely. I did not reproduce it.
+**Test.** `witness.TestRebalanceWaitsForTheFirstProbeOfANewNode` freezes the new node for a second. Without the fix, the node gets 0 of its 6 replicas.
