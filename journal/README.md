@@ -311,6 +311,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
 - [The copy of a large batch timed out although its source was sending](bugs/bug-large-batch-times-out.md)
 - [Nodes released an idle log on a stale listing](bugs/bug-idle-log-released-on-a-stale-listing.md)
+- [A `sync_standbys` that a site's recovery had lowered was forgotten](bugs/bug-lowered-sync-standbys-is-forgotten.md)
 - [A rebalance ended before it knew of the new node](bugs/bug-rebalance-ends-before-the-first-probe.md)
 - [An override gave up an epoch that a running node had](bugs/bug-report-overtakes-a-nodes-record.md)
 - [A test took a lagging standby for a failure](bugs/bug-test-took-a-lagging-standby-for-a-failure.md)

@@ -20,8 +20,8 @@ and its end, so the witnesses refuse it if anything better has appeared. That do
 201 logs whose site was frozen took 32 s from the command to writes in all, with 14 processes on three busy cores. Each poll of the plan waits 5 s for a frozen site.
 That timeout is long on purpose: a busy survivor that missed it would lower `sync_standbys` needlessly.
 
-The plan lowers `sync_standbys`, and removes none of the lost members, whose disks have the only copy of the lost records. The planner then shrinks an `auto` log to the lower count:
-an independent model tester saw it drop two of four, the former primary among them, and found the lost record in the quarantines of the other two. It also covers a log that has a primary
+The plan lowers `sync_standbys`, and removes none of the lost members, whose disks have the only copy of the lost records. The placement planner [keeps them too](bugs/bug-lowered-sync-standbys-is-forgotten.md).
+The plan also covers a log that has a primary
 and too few standbys, so a repetition finishes an interrupted run. It never lowers `sync_sites`, which is a promise that the operator has chosen.
 
 A first version pinned the lowering to the override's epoch. The appointee records its baseline in an epoch of its own within 50 ms, so only a log's first change is pinned.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,6 +66,11 @@ func TestSiteLossRunbookWithSeveralLogs(t *testing.T) {
 		require.Equal(t, "whether "+log.Name+" was forced", status.Configuration.ForcedTerm != 0, isForced)
 		require.Equal(t, "the primary's site of "+log.Name, status.FindMember(status.Primary).Site, "main")
 		require.Equal(t, "sync_standbys of "+log.Name, status.Configuration.Policy.SyncStandbys, 2)
+		require.Equal(t, "normal_sync_standbys of "+log.Name, status.Configuration.Policy.NormalSyncStandbys, 0)
+		history, err := cluster.GetAdmin().ForLog(log.Name).GetHistory(cluster.NewContext())
+		require.NoError(t, err)
+		isTemporary := func(entry topology.HistoryEntry) bool { return entry.Change.IsTemporary }
+		require.Equal(t, "whether "+log.Name+" had a temporary change", slices.ContainsFunc(history, isTemporary), true)
 		require.Equal(t, "the first record of "+log.Name, cluster.ForLog(log.Name).MustRun("", "read", "--count", "1"), "replicated\n")
 		if isForced && (log.Override.LostAfter.After(lostAt) || log.Override.LostAfter.Before(startedAt.Add(-time.Minute))) {
 			t.Errorf("lost_after of %s is %v, and the site was lost at %v", log.Name, log.Override.LostAfter, lostAt)

@@ -1,6 +1,10 @@
 package admin
 
-import "github.com/epochlog/epochlog/internal/protocol/topology"
+import (
+	"fmt"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
 
 // diagnoseDurability reports the settings under which one failure loses saved records.
 func diagnoseDurability(status *Status, replies replySet) []Finding {
@@ -25,16 +29,22 @@ func diagnoseDurability(status *Status, replies replySet) []Finding {
 	return findings
 }
 
-// CheckCopyCount warns if a record is saved once it is on a single disk.
+// CheckCopyCount warns if a record is saved once it is on a single disk, or on fewer than an operator chose.
 func CheckCopyCount(configuration *topology.View) []Finding {
 	var findings findingList
-	if configuration.Policy.SyncStandbys == 0 {
-		command := "epochlog policy set sync_standbys 1"
+	policy := &configuration.Policy
+	command := fmt.Sprintf("epochlog policy set sync_standbys %d", max(1, policy.GetNormalSyncStandbys()))
+	switch {
+	case policy.SyncStandbys == 0:
 		if len(configuration.Members) == 1 {
 			command = suggestReplica(configuration, "SITE")
 		}
 		findings.add(SeverityWarning, "single_copy", command,
 			"sync_standbys is 0, so no failover is possible, and the loss of the primary's disk loses saved records")
+	case policy.SyncStandbys < policy.NormalSyncStandbys:
+		findings.add(SeverityWarning, "lowered_sync_standbys", command,
+			"an override lowered sync_standbys from %d to %d; raise it once enough standbys run, or set it to %[2]d to keep that value",
+			policy.NormalSyncStandbys, policy.SyncStandbys)
 	}
 	return findings
 }

@@ -32,3 +32,18 @@ func TestFullDiskOfAnAppointeeThatDoesNotLeadYetDrawsAFinding(t *testing.T) {
 	expectEqual(t, "severity", SeverityCritical, finding.Severity)
 	expectContains(t, finding.Message, "main-1")
 }
+
+func TestTemporarySyncStandbysDrawsAFindingUntilAnOperatorSetsTheKey(t *testing.T) {
+	for _, value := range []string{"1", "2"} {
+		cluster := newFakeCluster(t)
+		cluster.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: "1", IsTemporary: true})
+		cluster.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "max_record_bytes", Value: "1000"})
+		report := CheckStatus(cluster.getStatus(), CheckOptions{})
+		finding := requireFinding(t, report.Findings, "lowered_sync_standbys")
+		expectEqual(t, "severity", SeverityWarning, finding.Severity)
+		expectEqual(t, "command", "epochlog policy set sync_standbys 2", finding.Command)
+
+		cluster.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: value})
+		expectEqual(t, "findings after an operator has set "+value, 0, len(CheckCopyCount(cluster.configuration)))
+	}
+}

@@ -260,7 +260,9 @@ func (c *Client) recoverLog(ctx context.Context, recovery *LogRecovery, kind top
 		changes = append(changes, topology.Change{Kind: kind, Name: planned.Appointee, Offset: planned.EndOffset})
 	}
 	if count := recovery.SyncStandbys; count != nil {
-		changes = append(changes, topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: strconv.Itoa(*count)})
+		changes = append(changes, topology.Change{
+			Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: strconv.Itoa(*count), IsTemporary: true,
+		})
 	}
 	for index, change := range changes {
 		submit := c.Submit

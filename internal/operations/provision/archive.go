@@ -163,7 +163,7 @@ func (r *restorer) createLog(ctx context.Context, planner *placement.Planner, lo
 	template := &topology.Configuration{Policy: description.Policy}
 	change := topology.Change{Kind: topology.KindCreateLog, Log: log.Entry.Log, Name: log.GetName(), Time: description.CreatedAt}
 	if _, err := topology.CheckCreation(&r.Genesis.Cluster, template, change); err != nil {
-		template.Policy.SyncStandbys, template.Policy.SyncSites = r.policy.SyncStandbys, r.policy.SyncSites
+		template.Policy.SyncStandbys, template.Policy.NormalSyncStandbys, template.Policy.SyncSites = r.policy.SyncStandbys, 0, r.policy.SyncSites
 		r.addWarning("log %s gets sync_standbys = %d instead of %d, with sync_sites = %d: %v",
 			change.Name, r.policy.SyncStandbys, description.Policy.SyncStandbys, r.policy.GetSyncSites(), err)
 	}

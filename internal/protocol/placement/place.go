@@ -119,6 +119,9 @@ func (p *Planner) countReplicas(request topology.Placement, policy topology.Poli
 
 // selectNodes returns the earliest of candidates that meet request, as far as they can.
 func (p *Planner) selectNodes(request topology.Placement, policy topology.Policy, candidates []candidate) []candidate {
+	if len(request.Replicas) == 0 { // The replicas of a lost site may have the only copy of some records, and the way back needs them.
+		policy.SyncStandbys = policy.GetNormalSyncStandbys()
+	}
 	if policy.SyncSites > 1 && !request.IsAll {
 		return p.selectNodesAcrossSites(request, policy, candidates)
 	}

@@ -423,3 +423,25 @@ func TestUnreachableReplicaHasItsSuccessorBeforeItMayLoseHistory(t *testing.T) {
 	}
 	require.Equal(t, "whether the window has a successor", m.logs[0].HasWindowSuccessor(m.logs[0].FindMemberByName(name)), true)
 }
+
+func TestTemporarySyncStandbysKeepsTheLostReplicas(t *testing.T) {
+	m := newModel(t, "main=4,east=1")
+	m.createLogs(1, "", "main")
+	for _, name := range []string{"main-1", "main-2", "main-3", "main-4"} {
+		if name != m.logs[0].FindMember(m.logs[0].Primary().Member).Name {
+			delete(m.hosts, name)
+		}
+	}
+	change := topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", IsTemporary: true}
+	for _, change.Value = range []string{"1", "0"} {
+		m.requireNoError(m.tryChangeLog(0, change))
+		commitSet := m.logs[0].CommitSet[:m.logs[0].Policy.SyncStandbys+1]
+		m.requireNoError(m.tryChangeLog(0, topology.Change{Kind: topology.KindSetCommitSet, CommitSet: commitSet}))
+		m.runSteps()
+		require.Equal(t, "the sites with a temporary sync_standbys of "+change.Value, formatSites(m.logs[0]), "east=1,main=4")
+	}
+	change.IsTemporary = false
+	m.requireNoError(m.tryChangeLog(0, change))
+	m.runSteps()
+	require.Equal(t, "the sites once an operator has chosen that value", formatSites(m.logs[0]), "east=1,main=2")
+}

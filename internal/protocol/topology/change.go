@@ -214,6 +214,9 @@ type Change struct {
 	// AutomaticCount, in a KindOfferSwitchover for a fault, is the next Configuration.AutomaticSwitchoverCount.
 	AutomaticCount int `json:"automatic_count,omitempty"`
 
+	// IsTemporary, in a KindSetPolicy that lowers sync_standbys, keeps the former value as Policy.NormalSyncStandbys.
+	IsTemporary bool `json:"temporary,omitempty"`
+
 	// IsMerged is Archive.IsSuspectedMerged.
 	IsMerged bool `json:"merged,omitempty"`
 

@@ -7,6 +7,8 @@ type Policy struct {
 	// SyncStandbys is the number of synchronous standbys. After it changes,
 	// the primary proposes a commit set of the new size.
 	SyncStandbys int `json:"sync_standbys"`
+	// NormalSyncStandbys is the value from which the recovery of a lost site lowered SyncStandbys. It is 0 once an operator sets that key.
+	NormalSyncStandbys int `json:"normal_sync_standbys,omitempty"`
 	// SyncSites is 0 for the default of 1. Use GetSyncSites and SetSyncSites.
 	SyncSites int `json:"sync_sites,omitempty"`
 	// SyncTimeout is how long a synchronous standby may stall before the
@@ -39,6 +41,9 @@ type Policy struct {
 	// operator's request. Turn it on where nobody is on call. See journal/automatic-switchover.md.
 	AutomaticSwitchover bool `json:"automatic_switchover,omitempty"`
 }
+
+// GetNormalSyncStandbys returns the value of sync_standbys that an operator chose last.
+func (p *Policy) GetNormalSyncStandbys() int { return max(p.SyncStandbys, p.NormalSyncStandbys) }
 
 // HistoryWindow says how much saved log to keep. Exactly one field is set.
 type HistoryWindow struct {

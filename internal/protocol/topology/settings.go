@@ -112,6 +112,9 @@ func setLogPolicy(c *View, change Change) error {
 	if err := c.Policy.setValue(change.Key, change.Value); err != nil {
 		return refusePolicyValue(change.Key, change.Value, err)
 	}
+	if normal := previous.GetNormalSyncStandbys(); change.IsTemporary && c.Policy.SyncStandbys < normal {
+		c.Policy.NormalSyncStandbys = normal
+	}
 	if err := c.Policy.Validate(); err != nil {
 		return err
 	}
@@ -157,6 +160,7 @@ func (p *Policy) setValue(key, value string) (err error) {
 	}
 	switch key {
 	case "sync_standbys":
+		p.NormalSyncStandbys = 0
 		if p.SyncStandbys, err = strconv.Atoi(value); err != nil {
 			return Refuse("expected an integer")
 		}
