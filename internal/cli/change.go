@@ -244,16 +244,7 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 			}
 		}
 		if change.Kind.IsOverride() {
-			// The operator confirmed this evidence, and reports change without a new epoch.
-			change.IfEpoch, isShown = outcome.PreviousEpoch, false
-			if evidence := outcome.Evidence; evidence != nil {
-				change.Name, change.Offset = evidence.Appointee, evidence.EndOffset
-			} else {
-				change.Value = topology.AppointNobody
-				if !outcome.GivesUpEpochs { // That kind is refused if the node with the lost epochs stops answering.
-					change.Kind = topology.KindTrustDisks
-				}
-			}
+			change, isShown = bindOverride(change, outcome), false
 			if f.ifEpoch == 0 {
 				submit = client.SubmitAcrossTrims
 			}
@@ -261,6 +252,20 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 	}
 	outcome, err = submit(ctx, change)
 	return outcome, isShown, classifyChangeError(err)
+}
+
+// bindOverride returns change restricted to the confirmed plan, since the nodes' reports can differ without a new epoch.
+func bindOverride(change topology.Change, plan *admin.Outcome) topology.Change {
+	change.IfEpoch = plan.PreviousEpoch
+	if plan.Evidence != nil {
+		change.Name, change.Offset = plan.Evidence.Appointee, plan.Evidence.EndOffset
+		return change
+	}
+	change.Value = topology.AppointNobody
+	if !plan.GivesUpEpochs { // That kind is refused if the node with the lost epochs stops answering.
+		change.Kind = topology.KindTrustDisks
+	}
+	return change
 }
 
 // confirmPlan never reads a script's stdin, which may stay open or hold its data.
