@@ -5,24 +5,26 @@ describes the code, with its paths and test names, as it was then, and many of i
 them only within a table. [docs/](../docs) describes the current product, and [performance](../docs/reference/performance.md)
 has the current figures.
 
+An entry whose design has been replaced, in whole or in part, is marked here. It starts with a note that names its successor.
+
 | Entry | Question |
 |---|---|
 | **Replication** | |
-| [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine? |
-| [host-and-replica](host-and-replica.md) | How does a replica run without I/O, under a host? |
+| [replication-state-machine](replication-state-machine.md) (partly replaced) | Why is a data node one state machine? |
+| [host-and-replica](host-and-replica.md) (partly replaced) | How does a replica run without I/O, under a host? |
 | [disk-id](disk-id.md) | How do the witnesses tell an emptied disk from an intact one? |
 | [overview-of-logs](overview-of-logs.md) | How do status, check and the alerts cover thousands of logs? |
-| [host-store](host-store.md) | How do the logs of a host share a journal, a cache, free space and one committer? |
+| [host-store](host-store.md) (partly replaced) | How do the logs of a host share a journal, a cache, free space and one committer? |
 | [many-logs-interfaces](many-logs-interfaces.md) | How are the cluster's record, a log's record and a node's metadata kept apart, and what remains for many logs? |
 | [host-state-machine](host-state-machine.md) | Who speaks to the witnesses for a node's logs, and when is a replica created, stopped or deleted? |
 | [drain](drain.md) | How does a node leave all its roles before a stop, and when does it give up? |
 | [automatic-switchover](automatic-switchover.md) | How does a primary that cannot work give up its role, and how does it know that the fault is its own? |
 | [quiescence](quiescence.md) | What does an idle log cost, and how does it stay fresh without messages? |
 | [control-plane-throughput](control-plane-throughput.md) | How many changes can the witnesses commit in a second? |
-| [cold-start](cold-start.md) | Why does a cluster collapse when thousands of logs wake at once? |
+| [cold-start](cold-start.md) (partly replaced) | Why does a cluster collapse when thousands of logs wake at once? |
 | [archive-encryption](archive-encryption.md) | How is the archive encrypted, so that ranged reads work and a wrong key destroys nothing? |
 | [certificates-in-use](certificates-in-use.md) | How does the cluster know which certificates its clients have, and change its authority or start on empty volumes safely? |
-| [log-quotas](log-quotas.md) | How do `max_write_rate` and `max_bytes` limit one log, and what counts against them? |
+| [log-quotas](log-quotas.md) (partly replaced) | How do `max_write_rate` and `max_bytes` limit one log, and what counts against them? |
 | [overload](overload.md) | How is overload bounded in time, and who is refused? |
 | [disk-shares](disk-shares.md) | Which log stops, and which hold is dropped, when a disk that several logs share fills? |
 | [many-logs-commands](many-logs-commands.md) | How does a command or an HTTP request reach one log of many, and never the wrong one? |
@@ -30,9 +32,9 @@ has the current figures.
 | [sync-sites](sync-sites.md) | How does a log survive the loss of a site, and why did writes take twice the timeout to resume? |
 | [placement](placement.md) | Which nodes get a log, and how does a move survive a new leader and keep the last copies? |
 | [commit-path](commit-path.md) | What did one polling committer, a journal and reserved cores each gain, and what is left? |
-| [write-path](write-path.md) | What did pollers, inline sends and spinning each gain? |
-| [event-loops](event-loops.md) | Which thread should read, flush and reply, and when does busy-polling pay? |
-| [pollers](pollers.md) | How do the node and the Go client serve many connections with few wake-ups? |
+| [write-path](write-path.md) (replaced) | What did pollers, inline sends and spinning each gain? |
+| [event-loops](event-loops.md) (replaced) | Which thread should read, flush and reply, and when does busy-polling pay? |
+| [pollers](pollers.md) (partly replaced) | How do the node and the Go client serve many connections with few wake-ups? |
 | [polling-bound](polling-bound.md) | When does polling cost latency, and how can a node tell? |
 | [bulk-throughput](bulk-throughput.md) | What bounds batched appends, large records and fast links? |
 | [checkpoints-in-the-log](checkpoints-in-the-log.md) | How do deduplication state and term history outlive released log? |
@@ -40,40 +42,40 @@ has the current figures.
 | [peer-connections](peer-connections.md) | Why does each peer get one connection? |
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
 | [shared-journal](shared-journal.md) | How does one flush serve hundreds of active logs? |
-| [seeding](seeding.md) | What limits the copy of a log from a quiet primary? |
-| [backfill](backfill.md) | How does a member follow the log first, and copy its history later? |
+| [seeding](seeding.md) (partly replaced) | What limits the copy of a log from a quiet primary? |
+| [backfill](backfill.md) (partly replaced) | How does a member follow the log first, and copy its history later? |
 | [one-fetcher](one-fetcher.md) | How do repair, catch-up and history share one fetcher, and when is a gap skipped? |
-| [one account of history](one-account-of-history.md) | How does one function decide who keeps, fetches and has lost which log? |
+| [one account of history](one-account-of-history.md) (partly replaced) | How does one function decide who keeps, fetches and has lost which log? |
 | [remaining-exemptions](remaining-exemptions.md) | What do the history checks still exempt, and why? |
-| [history-baseline](history-baseline.md) | How does any primary notice a loss, whatever became of the other disks? |
+| [history-baseline](history-baseline.md) (partly replaced) | How does any primary notice a loss, whatever became of the other disks? |
 | [window-changes](window-changes.md) | When does a change of a window apply to a member that is silent? |
-| [retention](retention.md) | How do holds survive a change of primary, and which changes keep the last copy? |
-| [catch-up-pacing](catch-up-pacing.md) | How did fixed pacers keep seeding and cold reads from delaying writes? |
+| [retention](retention.md) (partly replaced) | How do holds survive a change of primary, and which changes keep the last copy? |
+| [catch-up-pacing](catch-up-pacing.md) (replaced) | How did fixed pacers keep seeding and cold reads from delaying writes? |
 | [queue-prediction](queue-prediction.md) | How is our own queue told from jitter, and when does a link need more connections? |
 | [headroom](headroom.md) | How much of a full interface is left unused, and how often is more tried? |
-| [traffic-classes](traffic-classes.md) | How does other traffic yield a full network or disk to commits? |
-| [slow-members](slow-members.md) | When is a slow synchronous standby replaced? |
+| [traffic-classes](traffic-classes.md) (partly replaced) | How does other traffic yield a full network or disk to commits? |
+| [slow-members](slow-members.md) (replaced) | When is a slow synchronous standby replaced? |
 | [commit-set-estimate](commit-set-estimate.md) | How does one estimate decide every optional swap, and name the bottleneck? |
 | [tail-readers](tail-readers.md) | How do 1,000 readers follow one node without its mutex? |
 | [stalled-readers](stalled-readers.md) | How does a reader that takes no data give up its memory? |
-| [memory-bounds](memory-bounds.md) | Which memory did the budgets miss? |
+| [memory-bounds](memory-bounds.md) (partly replaced) | Which memory did the budgets miss? |
 | [link-credit](link-credit.md) | How does a standby with a full disk stop the log, and still hear what it may release? |
 | [idle-cpu](idle-cpu.md) | What does a cluster without clients spend CPU time on? |
 | **Storage** | |
-| [flush-path](flush-path.md) | Which system calls, write sizes and file preparation give the fastest flush? |
+| [flush-path](flush-path.md) (partly replaced) | Which system calls, write sizes and file preparation give the fastest flush? |
 | [log-recovery](log-recovery.md) | How does recovery tell a torn tail from damage? |
 | [torn-writes](torn-writes.md) | How does a saved record survive the destruction of the sector being written? |
-| [journal-safety](journal-safety.md) | What could the redo journal have lost, and which tests would notice? |
+| [journal-safety](journal-safety.md) (partly replaced) | What could the redo journal have lost, and which tests would notice? |
 | [lost-storage](lost-storage.md) | How does a node notice storage that is gone, foreign or unreadable? |
 | [remembered-damage](remembered-damage.md) | How does known damage outlast a restart, and how is a segment replaced? |
-| [archive](archive.md) | How is the log archived in parallel, without a hole or an overwrite, and how does the archive repair itself? |
+| [archive](archive.md) (partly replaced) | How is the log archived in parallel, without a hole or an overwrite, and how does the archive repair itself? |
 | [archive-of-many-logs](archive-of-many-logs.md) | How do logs share a store, how does it name them, and what bounds the requests of idle ones? |
 | [archive-facts](archive-facts.md) | Where are released log, suspected objects and the archive's ID recorded, so that no crash or full store loses them? |
 | [verify](verify.md) | How are replicas compared while the log moves, without delaying writes? |
 | **Witnesses** | |
-| [witness-decisions](witness-decisions.md) | Who decides a change, and how long does a failover take? |
+| [witness-decisions](witness-decisions.md) (partly replaced) | Who decides a change, and how long does a failover take? |
 | [witnesses-and-many-logs](witnesses-and-many-logs.md) | How do witnesses watch, change and announce thousands of logs at the cost of a few? |
-| [witness-restart](witness-restart.md) | How does a witness rejoin when its disk may be an old copy? |
+| [witness-restart](witness-restart.md) (partly replaced) | How does a witness rejoin when its disk may be an old copy? |
 | [removed-witnesses](removed-witnesses.md) | What keeps removed witnesses with old disks from committing an epoch? |
 | [witness-recovery](witness-recovery.md) | How do witnesses recover without any disk, or over a slow link? |
 | [witness-recovery-of-many-logs](witness-recovery-of-many-logs.md) | How do witnesses that have lost epochs get back logs that were changed, moved, created or deleted? |
@@ -81,14 +83,14 @@ has the current figures.
 | [tls](tls.md) | What do 3,000 simultaneous handshakes cost, and what goes ahead of them? |
 | [grants](grants.md) | Which logs does a certificate reach, and what does it learn of the others? |
 | [learned-revocations](learned-revocations.md) | How do clients learn of revocations, and when must an authority not sign? |
-| [certificates](certificates.md) | Where does an identity live, and how is it renewed and revoked? |
+| [certificates](certificates.md) (partly replaced) | Where does an identity live, and how is it renewed and revoked? |
 | [authority](authority.md) | Who may speak for the cluster? |
 | [protocol-version-2](protocol-version-2.md) | How are bytes checked from the client on, and how can the protocol grow? |
 | [dialing](dialing.md) | How does a dial survive a slow nameserver, and reach the link emulator? |
 | [control-connections](control-connections.md) | How are a killed process and a healed partition detected quickly? |
 | **Clients** | |
 | [conditional-append-cursors](conditional-append-cursors.md) | What does a condition mean once offsets were reused? |
-| [client-producer](client-producer.md) | How does the Go client pipeline, retry, and tell refused from unknown? |
+| [client-producer](client-producer.md) (partly replaced) | How does the Go client pipeline, retry, and tell refused from unknown? |
 | [failover-time](failover-time.md) | Where does a change of primary spend its time? |
 | [client-failover](client-failover.md) | How do 3,000 clients follow a failover? |
 | [client-session](client-session.md) | How does a shared client keep one writer, and its rate with a full buffer? |
@@ -96,16 +98,17 @@ has the current figures.
 | [http-appends](http-appends.md) | How is a retry made safe without a client library? |
 | [http-overload](http-overload.md) | How does HTTP degrade under overload? |
 | **PostgreSQL** | |
-| [postgres-bridge](postgres-bridge.md) | How is PostgreSQL's WAL stored and restored, and at what cost? |
-| [postgres-kind-and-fence](postgres-kind-and-fence.md) | How does a log of WAL refuse other writers, and lose no commit in a promotion? |
+| [postgres-bridge](postgres-bridge.md) (partly replaced) | How is PostgreSQL's WAL stored and restored, and at what cost? |
+| [postgres-kind-and-fence](postgres-kind-and-fence.md) (partly replaced) | How does a log of WAL refuse other writers, and lose no commit in a promotion? |
 | [postgres-receiver](postgres-receiver.md) | Which server does the receiver follow, and how does it notice its loss? |
-| [postgres-timelines](postgres-timelines.md) | Which WAL does a restore get after forks, and which server may continue the log? |
+| [postgres-connections](postgres-connections.md) | How does a connection to PostgreSQL log in as libpq would? |
+| [postgres-timelines](postgres-timelines.md) (partly replaced) | Which WAL does a restore get after forks, and which server may continue the log? |
 | [postgres-attach](postgres-attach.md) | What does a receiver inside the log's primary gain? |
 | [postgres-patroni](postgres-patroni.md) | What did failovers under Patroni find? |
 | [postgres-restore](postgres-restore.md) | How does a restore avoid an inherited target, and a standby outlast the log without an unsafe promotion? |
-| [postgres-commit-checks](postgres-commit-checks.md) | Which settings let a `COMMIT` bypass the log, and how do `status` and the fence find them? |
+| [postgres-commit-checks](postgres-commit-checks.md) (partly replaced) | Which settings let a `COMMIT` bypass the log, and how do `status` and the fence find them? |
 | [postgres-fence-proof](postgres-fence-proof.md) | What proves that the commits of a server that does not answer wait for the log? |
-| [postgres-lineage](postgres-lineage.md) | What proves that a server continues the log? |
+| [postgres-lineage](postgres-lineage.md) (partly replaced) | What proves that a server continues the log? |
 | [postgres-retained-commit](postgres-retained-commit.md) | How does a restarted database keep that proof? |
 | [postgres-many-logs](postgres-many-logs.md) | What keeps the databases of several logs apart? |
 | [postgres-trim](postgres-trim.md) | How is a backup proved restorable before a trim? |
@@ -127,6 +130,7 @@ has the current figures.
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
 | [simulator-many-logs](simulator-many-logs.md) | How does it check several logs, and which planted errors does it find? |
 | [simulator-streams](simulator-streams.md) | How does a seed keep its faults when the code changes? |
+| [simulator-cpu-time](simulator-cpu-time.md) | Where does the simulator spend its CPU time, and what made it cheaper? |
 | [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |
 | [history-ledger](history-ledger.md) | How does it check every holder's window, and what did that find? |
 | [history-sweep](history-sweep.md) | What did 100,000 seeds find in the account of history? |
@@ -144,7 +148,7 @@ has the current figures.
 | [load-generator](load-generator.md) | How does `bench` keep its schedule and check every record? |
 | [peers](peers.md) | How are PostgreSQL, NATS and etcd driven for a fair comparison? |
 | [separate-machines](separate-machines.md) | What do separate machines and real power losses show? |
-| [scale](scale.md) | How was catching up first paced, and how far do standbys, connections and readers scale? |
+| [scale](scale.md) (partly replaced) | How was catching up first paced, and how far do standbys, connections and readers scale? |
 | [one-log-after-many](one-log-after-many.md) | What did the work on many logs cost a single log? |
 
 ## Bugs
@@ -172,6 +176,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A change of archive_url invalidated inherited cursors](bugs/bug-archive-url-drops-ancestors.md)
 - [`check` was OK although only one node could write the archive](bugs/bug-archive-write-denial-unreported.md)
 - [An atomic append took memory for each record](bugs/bug-atomic-append-memory.md)
+- [`postgres attach` to another database stopped the first one's commits](bugs/bug-attach-displaces-database.md)
 - [A repeated attach reset the settings that it omitted](bugs/bug-attach-resets-settings.md)
 - [`attach --wait` took the previous receiver for the new one](bugs/bug-attach-wait-reports-old-receiver.md)
 - [`check` advised giving up a backlog](bugs/bug-backlog-reported-as-critical.md)
@@ -180,11 +185,14 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The first baseline hid a damaged last copy](bugs/bug-baseline-hides-damage.md)
 - [One batch made a segment of 27 times segment_bytes](bugs/bug-batch-exceeds-small-segment.md)
 - [A removal that needed an operator looked like one in progress](bugs/bug-blocked-removal-looks-like-progress.md)
+- [`bootstrap` took a node without metadata for empty](bugs/bug-bootstrap-ignores-log-without-metadata.md)
 - [Busy machines cause a needless swap (open)](bugs/bug-busy-machines-cause-a-swap.md)
+- [A byte order mark turned the check of revocations off](bugs/bug-byte-order-mark-hides-revocation.md)
 - [A canceled append spread the refusal of an oversized one](bugs/bug-cancellation-spreads-refusal.md)
 - [`cert list` omitted certificates, and did not mark revoked ones](bugs/bug-certificate-list-is-incomplete.md)
 - [A change after an override of the witnesses' disks reused a lost epoch](bugs/bug-change-reuses-a-lost-epoch.md)
 - [`check` gave wrong advice for a slow primary disk, and for a connected standby](bugs/bug-check-gives-wrong-advice.md)
+- [The simulator's check ignored a permission to lose the log of a rejoined member](bugs/bug-check-ignores-permission-for-rejoined-log.md)
 - [`check` was OK while a standby's disk hung, or its lag was unknown](bugs/bug-check-misses-a-hung-disk.md)
 - [`check` was critical during routine changes, and passed a pattern whose log was down](bugs/bug-check-of-many-logs.md)
 - [`check` proposed to delete the only backup of the time before a start-over](bugs/bug-check-proposes-deleting-backup-before-start-over.md)
@@ -202,10 +210,12 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The committer could block in `statx`](bugs/bug-committer-calls-statx.md)
 - [A restored cluster was complete before it had copied its ancestor's older log](bugs/bug-complete-before-older-log-is-copied.md)
 - [A complete recovery without `wal_keep_size` was refused](bugs/bug-complete-recovery-cannot-prove.md)
-- [A conditional append passed after an override had replaced the records](bugs/bug-condition-passes-after-override.md)
 - [A condition, and some hints, reached another log](bugs/bug-condition-and-hints-reach-another-log.md)
+- [A conditional append passed after an override had replaced the records](bugs/bug-condition-passes-after-override.md)
 - [A corrected default hid the connections that still had it](bugs/bug-connection-keeps-async-default.md)
 - [A stored append matched ErrRefused](bugs/bug-context-cause-matches-as-outcome.md)
+- [PostgreSQL 19's `pg_control` was misread](bugs/bug-control-file-of-postgres-19.md)
+- [A slot with the receiver's name admitted a diverged copy](bugs/bug-copied-slot-admits-copy.md)
 - [A corrected setting counted before the server's processes had applied it](bugs/bug-correction-counts-before-it-applies.md)
 - [A crash during a receiver's first check made the fence refuse](bugs/bug-crash-during-first-check.md)
 - [A committed creation was reported as refused](bugs/bug-created-log-reported-as-refused.md)
@@ -217,38 +227,27 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A commit set whose disks all had damage needed an override](bugs/bug-damaged-commit-set.md)
 - [One flipped bit made a whole segment `released`](bugs/bug-damaged-last-copy-is-released.md)
 - [Damage to unsaved log disqualified the only log with every saved record](bugs/bug-damaged-log-is-skipped-whole.md)
+- [A deferred expiry stopped the release of an idle log](bugs/bug-deferred-expiry-stops-the-release.md)
 - [The primary understated a standby's lag by the delay of its acknowledgement](bugs/bug-delayed-ack-hides-lag.md)
 - [A log acknowledged appends after its deletion had returned](bugs/bug-deleted-log-acknowledges.md)
-- [A draining primary waited for a successor that had failed](bugs/bug-drain-waits-for-failed-successor.md)
-- [The golden encodings missed changes of values](bugs/bug-golden-encodings-miss-values.md)
-- [Three faults in finding a log while the witnesses had no quorum](bugs/bug-lookups-without-a-quorum.md)
-- [A gap after an abandoned timeline made intact backups count as useless](bugs/bug-gap-hides-abandoned-timeline.md)
-- [A restored cluster took the lost cluster's backups for its own](bugs/bug-inherited-backup-counted-as-own.md)
-- [Witnesses of the old build adopted a record of the next cluster version](bugs/bug-old-witness-adopts-later-record.md)
-- [A repeated deletion destroyed records that were saved after the restore](bugs/bug-repeated-deletion-destroys-saved-records.md)
-- [A drill and a new standby reached outside their directories](bugs/bug-restored-copy-reaches-outside.md)
-- [A second rollback of the witnesses reused the survey and the override of the first](bugs/bug-second-rollback-reuses-the-first-survey.md)
-- [A snapshot above one frame admitted no witness](bugs/bug-snapshot-exceeds-a-frame.md)
-- [An override that was confirmed as a recovery appointed a primary](bugs/bug-override-appoints-without-a-plan.md)
-- [Queued ticks made each round of a busy node longer than the last](bugs/bug-ticks-pile-up.md)
-- [A primary whose ticks were all late never noticed a silent standby](bugs/bug-late-ticks-hide-silence.md)
-- [A drain waited for the next periodic plan](bugs/bug-drain-waits-for-periodic-plan.md)
 - [A deleted suspect marker made a damaged object count as intact](bugs/bug-deleted-marker-ends-failure.md)
 - [A moment without free file descriptors could stop a node](bugs/bug-descriptor-shortage.md)
 - [A detached receiver's outdated exception makes the fence refuse](bugs/bug-detached-receiver-keeps-corrected-exception.md)
 - [`disk_filling` alternated with OK](bugs/bug-disk-forecast-alternates.md)
 - [`disk_full` named a command that frees nothing](bugs/bug-disk-full-omits-the-archives-hold.md)
 - [The disk of a remote standby was blamed for its distance](bugs/bug-distance-is-blamed-on-the-disk.md)
+- [Documented steps for keys and pgBackRest failed](bugs/bug-documented-backup-steps-failed.md)
 - [The doublewrite file could keep a small volume full](bugs/bug-doublewrite-growth.md)
+- [A draining primary waited for a successor that had failed](bugs/bug-drain-waits-for-failed-successor.md)
+- [A drain waited for the next periodic plan](bugs/bug-drain-waits-for-periodic-plan.md)
 - [A dropped or renamed role hid connections with an asynchronous default](bugs/bug-dropped-or-renamed-role-hides-connections.md)
 - [The scan for damage accepted a batch inside a record](bugs/bug-embedded-batch.md)
 - [A member with an emptied disk counted as an intact copy beside a damaged log](bugs/bug-emptied-disk-replaces-damaged-log.md)
 - [A restarted node took an emptied store for the wrong one](bugs/bug-emptied-store-refused.md)
 - [A member that had stayed empty passed for one that had lost its disk](bugs/bug-empty-account-passes-for-a-lost-disk.md)
-- [A forwarded read of a named log asked for `default`](bugs/bug-forwarded-read-asks-for-default.md)
 - [A log without segments refused its store after a loss of documents](bugs/bug-empty-log-refuses-its-store.md)
 - [`status` advised retiring a node that needed only a current list of witnesses](bugs/bug-empty-node-gets-wrong-advice.md)
-- [An equal checkpoint admitted a diverged copy (partly open)](bugs/bug-equal-checkpoint-admits-copy.md)
+- [An equal checkpoint admitted a diverged copy](bugs/bug-equal-checkpoint-admits-copy.md)
 - [An exception ended before the log had its commits](bugs/bug-exception-ends-before-catch-up.md)
 - [A new receiver forgot the exceptions beyond the limit](bugs/bug-excess-exceptions-are-forgotten.md)
 - [One expired node certificate failed appends while the other nodes were down](bugs/bug-expired-node-fails-appends.md)
@@ -266,26 +265,30 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence missed a default that was set and reset without the log](bugs/bug-fence-misses-default-in-unsaved-wal.md)
 - [No receiver noticed a restart without the options during an outage of the log](bugs/bug-fence-misses-restart-during-outage.md)
 - [The fence took a server that was restarted twice for unchanged](bugs/bug-fence-misses-two-restarts.md)
+- [The fence skipped the WAL of a promoted server](bugs/bug-fence-skips-wal-of-promoted-server.md)
 - [The fence kept a replica from catching up](bugs/bug-fence-starves-walreceiver.md)
 - [The fence took the replica for the old primary after their address had moved](bugs/bug-fence-takes-replica-for-ended-primary.md)
+- [The fence took a replica for the old primary](bugs/bug-fence-takes-replica-for-old-primary.md)
 - [The fence took a TLS alert for a lost primary](bugs/bug-fence-takes-tls-alert-for-silence.md)
 - [A fence's timestamp was read on the clock of a later primary](bugs/bug-fence-time-of-earlier-primary.md)
 - [The fence trusted a check across a time in which nothing was checked](bugs/bug-fence-trusts-check-across-a-gap.md)
 - [The fence trusted a shutdown checkpoint of a server that was known to run again](bugs/bug-fence-trusts-outdated-shutdown.md)
 - [The fence passed for an asynchronous primary that answered the receiver](bugs/bug-fenced-primary-is-half-checked.md)
-- [The flush limit depended on the marker](bugs/bug-flush-limit-depends-on-the-marker.md)
-- [A log that saved nothing stopped the other logs of its host](bugs/bug-stalled-log-blocks-the-host.md)
-- [A receiver of another log confirmed commits after a fence](bugs/bug-two-logs-share-a-standby-name.md)
 - [The first append to a wholly trimmed log missed an override](bugs/bug-first-append-to-trimmed-log.md)
 - [The first appointment of a restored cluster recorded disks without the inherited log](bugs/bug-first-appointment-records-disk-without-inherited-log.md)
 - [The first attach refused the server whose WAL it had stored](bugs/bug-first-attach-refuses-own-server.md)
+- [The first append of a PostgreSQL writer had no term](bugs/bug-first-postgres-append-has-no-term.md)
+- [The flush limit depended on the marker](bugs/bug-flush-limit-depends-on-the-marker.md)
 - [A following read by time returned earlier records](bugs/bug-follower-by-time-starts-early.md)
 - [A follower stayed on a deposed primary](bugs/bug-follower-stays-on-deposed-primary.md)
 - [A forced term forgot the saved offset](bugs/bug-forced-term-forgets-the-saved-offset.md)
 - [`check` was critical for a slow standby whose hold the archive takes](bugs/bug-forecast-for-a-slow-standby-with-an-archive.md)
 - [`check` was critical for a hold that was in the archive](bugs/bug-forecast-for-an-archived-hold.md)
+- [A forwarded read of a named log asked for `default`](bugs/bug-forwarded-read-asks-for-default.md)
 - [`status` did not name the full disk of an appointee](bugs/bug-full-disk-of-appointee.md)
 - [A full volume hung writes, stopped every read, or stopped a start](bugs/bug-full-volume.md)
+- [A gap after an abandoned timeline made intact backups count as useless](bugs/bug-gap-hides-abandoned-timeline.md)
+- [The golden encodings missed changes of values](bugs/bug-golden-encodings-miss-values.md)
 - [A shorter window gave up a damaged last copy without a refusal](bugs/bug-guard-misses-damaged-copy.md)
 - [An idle handle never learned that its log was deleted](bugs/bug-handle-misses-deletion.md)
 - [Every new primary repeated a finished handover](bugs/bug-handover-repeats.md)
@@ -295,33 +298,36 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Concurrent changes of defaults delayed all commits by a second](bugs/bug-held-commits-wait-for-backoff.md)
 - [A standby skipped the log that was held for it](bugs/bug-held-log-is-skipped.md)
 - [`check` called readable records lost](bugs/bug-hidden-records-stay-lost.md)
+- [A new primary released damaged log that a standby still needed](bugs/bug-hold-omits-damaged-log.md)
 - [A node that could not upload a lost object kept all later log](bugs/bug-hole-pins-node-without-access.md)
 - [A process listened on loopback without a message](bugs/bug-host-name-binds-loopback.md)
 - [A stall of the host failed tests on real processes](bugs/bug-host-stalls-fail-cluster-tests.md)
 - [A hung archive mount used up the primary's connections](bugs/bug-hung-archive-mount-keeps-connections.md)
 - [The nodes released the last archived segment while its object hung](bugs/bug-hung-last-object-is-released.md)
 - [An object whose reads hung was never stored again](bugs/bug-hung-object-taken-for-outage.md)
+- [A hung S3 fault blocked a test's cleanup](bugs/bug-hung-s3-fault-blocks-the-test-cleanup.md)
 - [A node on a full volume could not store an epoch, and nothing said so](bugs/bug-identity-on-full-volume.md)
+- [Nodes released an idle log on a stale listing](bugs/bug-idle-log-released-on-a-stale-listing.md)
 - [An ineligible primary stayed after `sync_standbys` became 0](bugs/bug-ineligible-primary-loses-its-successor.md)
 - [A node with `sync_eligible = false` was the primary](bugs/bug-ineligible-primary.md)
+- [A restored cluster took the lost cluster's backups for its own](bugs/bug-inherited-backup-counted-as-own.md)
+- [The simulator took a fetch of inherited log for a violation](bugs/bug-inherited-log-fails-the-supply-check.md)
 - [Two inputs were accepted and ignored](bugs/bug-inputs-that-were-ignored.md)
 - [`inspect` skipped detached log](bugs/bug-inspect-skips-detached-log.md)
 - [An interrupted creation or deletion left files for good](bugs/bug-interrupted-creation-leaves-files.md)
 - [The journal's replay ended before an acknowledged record](bugs/bug-journal-generation-reused.md)
 - [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
 - [The copy of a large batch timed out although its source was sending](bugs/bug-large-batch-times-out.md)
-- [Nodes released an idle log on a stale listing](bugs/bug-idle-log-released-on-a-stale-listing.md)
-- [A `sync_standbys` that a site's recovery had lowered was forgotten](bugs/bug-lowered-sync-standbys-is-forgotten.md)
-- [A rebalance ended before it knew of the new node](bugs/bug-rebalance-ends-before-the-first-probe.md)
-- [An override gave up an epoch that a running node had](bugs/bug-report-overtakes-a-nodes-record.md)
-- [A test took a lagging standby for a failure](bugs/bug-test-took-a-lagging-standby-for-a-failure.md)
-- [A hung S3 fault blocked a test's cleanup](bugs/bug-hung-s3-fault-blocks-the-test-cleanup.md)
 - [A node released the last copy after a read of its object had failed](bugs/bug-last-copy-released-after-failed-read.md)
 - [A late acknowledgement failed every test of a fast link](bugs/bug-late-acknowledgement-fails-link-test.md)
+- [A primary whose ticks were all late never noticed a silent standby](bugs/bug-late-ticks-hide-silence.md)
 - [`recovery_target_timeline=latest` on the command line disabled the check of a recovery's end](bugs/bug-latest-timeline-skips-end-check.md)
 - [Live producers left the deduplication window early](bugs/bug-live-producers-expire-early.md)
 - [A new log could never use the archive](bugs/bug-logs-share-archive-identity.md)
+- [A log with `sync_standbys` 0 never reached its home site](bugs/bug-lone-primary-never-moves.md)
 - [A primary without synchronous standbys underuses a full interface (open)](bugs/bug-lone-primary-underuses-its-interface.md)
+- [A long WAL record made the fence refuse a healthy database](bugs/bug-long-record-refuses-the-fence.md)
+- [Three faults in finding a log while the witnesses had no quorum](bugs/bug-lookups-without-a-quorum.md)
 - [The recorded loss of a wiped holder ended too early](bugs/bug-loss-after-an-old-account.md)
 - [A lost object before the archive's start offset was neither held nor recorded](bugs/bug-loss-before-archive-start.md)
 - [A loss of history was not recorded](bugs/bug-loss-is-not-recorded.md)
@@ -329,24 +335,27 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A lost S3 response was reported as a second uploader](bugs/bug-lost-response-reports-second-uploader.md)
 - [Pending connections crashed a primary with a low file limit](bugs/bug-low-file-limit.md)
 - [A lowered record limit refused valid appends](bugs/bug-lowered-record-limit.md)
+- [A `sync_standbys` that a site's recovery had lowered was forgotten](bugs/bug-lowered-sync-standbys-is-forgotten.md)
 - [A bad sector was never repaired, and kept the node from starting](bugs/bug-medium-error.md)
 - [Lagging nodes used up the timeout of a read with MinOffset (partly open)](bugs/bug-min-offset-spends-timeout-on-lagging-nodes.md)
 - [A certificate was issued that the primary rejected](bugs/bug-minority-has-retired-the-authority.md)
 - [Three misleading reports of lost or cold log](bugs/bug-misleading-archive-reports.md)
 - [A rolling upgrade could stop an attached database](bugs/bug-mixed-releases-stop-the-database.md)
-- [The simulator took a fetch of inherited log for a violation](bugs/bug-inherited-log-fails-the-supply-check.md)
 - [A first primary that had stored nothing counts as emptied](bugs/bug-new-node-counts-as-emptied.md)
+- [A new site cost each log its spare while another site was down](bugs/bug-new-site-removes-spare.md)
 - [A name that is not UTF-8 lost its exception with a new receiver](bugs/bug-non-utf8-name-loses-its-exception.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bugs/bug-object-read-error-taken-for-outage.md)
 - [An exception that the receiver had read was not stored](bugs/bug-observed-exception-is-not-stored.md)
 - [An old loss excused a new one](bugs/bug-old-loss-excuses-a-new-one.md)
 - [`restore-wal` misjudged a target without a manifest](bugs/bug-old-target-without-manifest.md)
+- [Witnesses of the old build adopted a record of the next cluster version](bugs/bug-old-witness-adopts-later-record.md)
 - [An older copy of a disk replaced a damaged log](bugs/bug-older-disk-replaces-damaged-log.md)
 - [A stall of 1 s failed a command that changes the cluster](bugs/bug-one-stall-fails-a-change.md)
 - [A catalog lock can delay commits after an outage of the log](bugs/bug-outage-check-waits-for-catalog-lock.md)
 - [An outdated witness hid that a disk was emptied](bugs/bug-outdated-witness-hides-emptied-disk.md)
 - [An overridden primary replaced a deleted archive identity](bugs/bug-overridden-primary-replaces-archive-identity.md)
 - [An override after an unnoticed rollback reused a term](bugs/bug-override-after-rollback-reuses-term.md)
+- [An override that was confirmed as a recovery appointed a primary](bugs/bug-override-appoints-without-a-plan.md)
 - [An override committed another appointment than the confirmed one](bugs/bug-override-commits-another-plan.md)
 - [An override discarded the log that a standby had just detached](bugs/bug-override-discards-detached-log.md)
 - [An override made lost objects pass for expired log](bugs/bug-override-forgets-archive-start.md)
@@ -388,28 +397,35 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The random test of the witnesses exceeded its fault model](bugs/bug-random-witness-faults-exceed-the-model.md)
 - [Two failed reads had the wrong error code](bugs/bug-read-errors-have-the-wrong-code.md)
 - [A read of a fully detached log returned no record](bugs/bug-read-of-a-detached-log-is-empty.md)
+- [A read without a start began inside the log before a gap](bugs/bug-read-starts-at-a-lower-bound.md)
 - [A read's timeout hid the node's answer](bugs/bug-read-timeout-hides-answer.md)
 - [A read stayed on a node whose archive connection hung](bugs/bug-reader-stays-on-hung-store.md)
 - [The receiver never resumed a bulk load over a slow link](bugs/bug-reattach-on-slow-link.md)
 - [The receiver never resumed over a slow, buffered link](bugs/bug-reattach-times-out-while-draining.md)
+- [A rebalance ended before it knew of the new node](bugs/bug-rebalance-ends-before-the-first-probe.md)
 - [A rebalance ended with a node short of a replica, or did not end](bugs/bug-rebalance-ends-unevenly.md)
 - [The receiver needed the log's oldest record](bugs/bug-receiver-needs-oldest-record.md)
 - [The receiver's setup could fail forever](bugs/bug-receiver-setup-timeout.md)
 - [Receivers with different roles count as duplicate standbys](bugs/bug-receivers-with-different-roles.md)
 - [A `max_record_bytes` below 128 KiB stopped every COMMIT](bugs/bug-record-limit-stops-commits.md)
+- [A recovery recycled the WAL that proves its lineage](bugs/bug-recovery-recycles-its-proof.md)
+- [Recycling could starve the deletion of released segments](bugs/bug-recycling-starves-deletion.md)
 - [A rejected certificate waited for a silent node](bugs/bug-rejection-waits-for-silent-node.md)
 - [A release gave up other log than the archive lacked](bugs/bug-release-names-other-log.md)
 - [Covered log was called released while the node released it](bugs/bug-released-before-the-view.md)
 - [Log of a returning member was called released](bugs/bug-released-while-a-returning-member-has-it.md)
 - [The removal of a stopped sole holder recorded no loss](bugs/bug-removal-of-stopped-holder-records-no-loss.md)
 - [A removal took the only intact copy](bugs/bug-removal-takes-the-only-intact-copy.md)
+- [Counts that named a removed site drew false warnings](bugs/bug-removed-site-false-weakness.md)
 - [Removing a reached target canceled the recovery](bugs/bug-removed-target-cancels-recovery.md)
 - [A certificate renewal reverted a node's S3 keys](bugs/bug-renewal-reverts-archive-keys.md)
 - [A repair stopped commits, or never began](bugs/bug-repair-blocks-commits.md)
 - [A repair flooded a slow link with duplicates](bugs/bug-repair-floods-slow-link.md)
 - [A repeated `standby add` ignored its settings](bugs/bug-repeated-addition-ignores-settings.md)
+- [A repeated deletion destroyed records that were saved after the restore](bugs/bug-repeated-deletion-destroys-saved-records.md)
 - [A reload of a fenced primary makes a repeated fence refuse](bugs/bug-repeated-fence-refused-after-reload.md)
 - [Recovery erased an intact bulk flush after damage that the journal repaired](bugs/bug-replay-drops-bulk-flush.md)
+- [An override gave up an epoch that a running node had](bugs/bug-report-overtakes-a-nodes-record.md)
 - [A repeated request ID hid a different change](bugs/bug-request-id-hides-other-arguments.md)
 - [Log that a restart brought back was called released](bugs/bug-restart-brings-back-released-log.md)
 - [A restart or a lost link ended the hold of a bad archived object](bugs/bug-restart-ends-hold-of-bad-object.md)
@@ -417,19 +433,23 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Restarted witnesses wait for half of the data nodes (open)](bugs/bug-restarted-witnesses-wait-for-nodes.md)
 - [A restored cluster adopted an empty mount point](bugs/bug-restore-adopted-empty-store.md)
 - [The steps after a restore left its commits waiting](bugs/bug-restore-advice.md)
+- [A `restore_command` without the trap could end a recovery early](bugs/bug-restore-command-without-trap.md)
 - [Two servers shared a timeline, and a restore mixed their rows](bugs/bug-restore-crosses-seam.md)
 - [A restored cluster deleted the inherited gap of a damaged object](bugs/bug-restore-deletes-inherited-gap.md)
 - [A restore after a change of archive_url refused inherited cursors](bugs/bug-restore-drops-former-ancestors.md)
 - [A restored cluster copied the whole archive to every node](bugs/bug-restore-fills-disks.md)
 - [A lagging site served no WAL, or a restore from it never ended](bugs/bug-restore-from-lagging-site.md)
 - [A restored cluster hid the intact start of a damaged object](bugs/bug-restore-hid-replaced-start.md)
+- [A restore overrode the operator's `wal_keep_size`](bugs/bug-restore-overrides-wal-keep-size.md)
 - [A restore wrote to directories that were in use](bugs/bug-restore-overwrites-tablespace.md)
 - [A restore took a lost cluster that was powered on again, not its successor](bugs/bug-restore-picks-returned-original.md)
 - [`postgres restore` misjudged whether a target precedes the backup](bugs/bug-restore-target-and-backup.md)
 - [A `restore-wal` that could not start ended the recovery](bugs/bug-restore-wal-cannot-start.md)
 - [`restore-wal --archive` ignored `--timeout`](bugs/bug-restore-wal-hung-store.md)
+- [A restored cluster created unencrypted logs](bugs/bug-restored-cluster-created-unencrypted-logs.md)
 - [A restored cluster misordered its skips, and could not restore its witnesses](bugs/bug-restored-cluster-miscounts-epochs.md)
 - [A cluster that was restored from the archive could start at offset 0](bugs/bug-restored-cluster-starts-empty.md)
+- [A drill and a new standby reached outside their directories](bugs/bug-restored-copy-reaches-outside.md)
 - [A resumed read failed as lagging, or hung](bugs/bug-resumed-read-is-lagging.md)
 - [A repeated restore deleted a running database](bugs/bug-resumed-restore-deletes-database.md)
 - [A retry by name could delete or trim the next log of that name](bugs/bug-retry-reaches-next-log.md)
@@ -454,15 +474,21 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The second loss of a released object was not recorded](bugs/bug-second-loss-in-a-gap.md)
 - [A second restore left out the logs that the first had not archived yet](bugs/bug-second-restore-omits-logs.md)
 - [A disk of an earlier restore replaced a committed epoch](bugs/bug-second-restore-reuses-raft-terms.md)
+- [A second rollback of the witnesses reused the survey and the override of the first](bugs/bug-second-rollback-reuses-the-first-survey.md)
 - [A skip among the lost epochs defeated the next skip](bugs/bug-second-skip-reuses-term.md)
+- [A second start took inferred terms for exact ones](bugs/bug-second-start-trusts-inferred-terms.md)
 - [Seeds that failed at 12a52cf](bugs/bug-seeds-that-failed-at-12a52cf.md)
 - [A large WAL record stalled `postgres serve`](bugs/bug-serve-large-record.md)
 - [A shorter window of a member hid trimmed records without a refusal](bugs/bug-shorter-window-hides-trimmed-records.md)
 - [A silent member could be removed with log that it had just copied](bugs/bug-silent-member-leaves-with-unreported-log.md)
+- [The simulated operator gave no `--trust-disks` after damage in the journal](bugs/bug-simulated-operator-ignores-journal-damage.md)
+- [The simulator expected the loss of log that no window was owed](bugs/bug-simulator-expects-unreported-loss.md)
 - [Reads by time started too early on a former primary](bugs/bug-since-on-former-primary.md)
 - [A stale writer passed its condition after a change had skipped lost epochs](bugs/bug-skipped-epochs-reuse-offsets.md)
+- [A skipped process blocked the rotation of the authority](bugs/bug-skipped-process-blocks-rotation.md)
 - [A retirement never ended if the spare's flushes were slow](bugs/bug-slow-candidate-blocks-retirement.md)
 - [A cluster that was short of CPU never appointed a primary](bugs/bug-slow-cluster-appoints-no-primary.md)
+- [Slow flushes shrank a primary's window (partly open)](bugs/bug-slow-flushes-shrink-the-window.md)
 - [The test of slow links failed on a busy machine](bugs/bug-slow-link-test-leaves-its-link.md)
 - [A change of async standbys deposed a primary with a slow disk](bugs/bug-slow-primary-deposed.md)
 - [A read failed because it was slow](bugs/bug-slow-read-is-taken-for-failure.md)
@@ -472,6 +498,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Slow uploads stopped other writers](bugs/bug-slow-uploads-stall-other-writers.md)
 - [Witnesses whose disks are all very slow elect no leader (open)](bugs/bug-slow-witness-disks-elect-no-leader.md)
 - [A snapshot of the database's disk displaced the database](bugs/bug-snapshot-displaces-database.md)
+- [A snapshot above one frame admitted no witness](bugs/bug-snapshot-exceeds-a-frame.md)
 - [A spare's remembered alias admitted a disk snapshot](bugs/bug-spare-alias-admits-snapshot.md)
 - [A spare's report ended the fence's wait for another receiver](bugs/bug-spare-reports-before-the-exception.md)
 - [A spare with another address of the database discarded an exception](bugs/bug-spare-with-another-address-drops-exception.md)
@@ -480,7 +507,9 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Stale markers in the archive recorded a loss that did not happen](bugs/bug-stale-markers-record-a-loss.md)
 - [A stale node's answer ended a read](bugs/bug-stale-node-gives-final-answer.md)
 - [A client or process with stale files believes servers that are not members (partly open)](bugs/bug-stale-process-believes-non-members.md)
+- [A stored recovery plan deposed a primary that had returned](bugs/bug-stale-recovery-plan.md)
 - [A stalled upload was called malformed](bugs/bug-stalled-body-is-malformed.md)
+- [A log that saved nothing stopped the other logs of its host](bugs/bug-stalled-log-blocks-the-host.md)
 - [An archived object whose reads hung counted as a copy](bugs/bug-stalled-object-counts-as-a-copy.md)
 - [A standby's backup was refused for its padding, or accepted unchecked](bugs/bug-standby-backup-checks.md)
 - [A standby's connection kept an asynchronous default through its promotion](bugs/bug-standby-connection-keeps-async-default.md)
@@ -490,6 +519,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence overlooked a standby with the receiver's name](bugs/bug-standby-takes-receivers-name.md)
 - [An async standby wrote log into its reserve](bugs/bug-standby-uses-reserve.md)
 - [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bugs/bug-start-marker-saves-with-fewer-copies.md)
+- [The status omitted log that the nodes kept until the baseline was committed](bugs/bug-status-omits-log-awaiting-baseline.md)
 - [A stalled or closed stderr hung or killed a process](bugs/bug-stderr-stops-the-primary.md)
 - [The test of stripes failed on a busy machine](bugs/bug-stripe-test-leaves-its-link-idle.md)
 - [A healthy striped link timed out](bugs/bug-stripe-timeout-counts-idle-time.md)
@@ -501,16 +531,22 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A switchover made a running standby detach its log](bugs/bug-switchover-detaches-late-standby.md)
 - [A tail reader was throttled when only processors were short](bugs/bug-tail-reader-loses-its-credit.md)
 - [`restore-wal` refused targets that PostgreSQL accepts](bugs/bug-target-time-formats.md)
+- [A test took a lagging standby for a failure](bugs/bug-test-took-a-lagging-standby-for-a-failure.md)
+- [Queued ticks made each round of a busy node longer than the last](bugs/bug-ticks-pile-up.md)
 - [A read by time called existing log released](bugs/bug-time-called-released.md)
+- [One wrong read of the journal cut off a log's last flush](bugs/bug-transient-read-of-a-shared-page.md)
+- [The trap was not checked unless the server was an ancestor of restore-wal](bugs/bug-trap-unchecked-without-ancestor.md)
 - [Trials for the commit set made standbys flap between their relay and the primary](bugs/bug-trial-cancels-relay.md)
 - [A trim deleted the last copy of an emptied member's window](bugs/bug-trim-after-unreported-disk-loss.md)
 - [One witness address failed every `Trim`](bugs/bug-trim-fails-on-one-rejecting-witness.md)
-- [A trim deleted the last intact copy of a member's window](bugs/bug-trim-trusts-unread-copy.md)
 - [A trim never passed a frozen witness](bugs/bug-trim-stays-on-frozen-witness.md)
+- [A trim deleted the last intact copy of a member's window](bugs/bug-trim-trusts-unread-copy.md)
 - [Trims evicted operators' changes from the history](bugs/bug-trims-evict-history.md)
 - [Regular trims blocked other changes](bugs/bug-trims-starve-other-changes.md)
+- [A truncated segment returned from the journal, and the log opened empty](bugs/bug-truncated-segment-returns-from-the-journal.md)
 - [A node panicked when a truncation overtook the search for its intact end](bugs/bug-truncation-overtakes-intact-end.md)
 - [A failed rename stopped a node that discarded log](bugs/bug-truncation-rename-fails.md)
+- [A receiver of another log confirmed commits after a fence](bugs/bug-two-logs-share-a-standby-name.md)
 - [One lost witness stopped an intact majority](bugs/bug-unapplied-voters-block-election.md)
 - [A crash dropped the hold of a bad object while no witness majority ran](bugs/bug-uncommitted-hold-is-dropped.md)
 - [A removal or a trim exited with 0 before it was in effect](bugs/bug-unconfirmed-change-exits-with-zero.md)
@@ -521,6 +557,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A server without any proof could continue the log](bugs/bug-unproven-server-attaches.md)
 - [An unreadable gap record was a permanent loss](bugs/bug-unreadable-gap-record.md)
 - [A gap that the store has not recorded was not told from a loss](bugs/bug-unrecorded-gap.md)
+- [A member without a report left before the other copies were verified](bugs/bug-unreported-member-leaves-unverified.md)
 - [A member without a report left with the last copy of another member's window](bugs/bug-unreported-member-leaves-with-last-copy.md)
 - [An upgrade dropped a hold that was in the archive](bugs/bug-upgrade-drops-an-archived-hold.md)
 - [A node that is upgraded on a full volume serves no read (open)](bugs/bug-upgrade-on-a-full-volume-serves-no-read.md)
@@ -535,24 +572,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A node quarantined its whole log on weak evidence](bugs/bug-whole-log-quarantined.md)
 - [A window change stopped a standby's release of log while another needed a resync](bugs/bug-window-change-pins-absent-log.md)
 - [A window that grew while members were cut off was followed by a recorded loss](bugs/bug-window-grows-while-members-are-cut-off.md)
+- [Windows that change between power cuts were followed by a recorded loss](bugs/bug-windows-change-between-power-cuts.md)
 - [The fence accepted an exception that the operator had withdrawn](bugs/bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bugs/bug-witness-exits-with-zero.md)
-- [A new site cost each log its spare while another site was down](bugs/bug-new-site-removes-spare.md)
-- [Counts that named a removed site drew false warnings](bugs/bug-removed-site-false-weakness.md)
-- [A stored recovery plan deposed a primary that had returned](bugs/bug-stale-recovery-plan.md)
-- [A truncated segment returned from the journal, and the log opened empty](bugs/bug-truncated-segment-returns-from-the-journal.md)
-- [A second start took inferred terms for exact ones](bugs/bug-second-start-trusts-inferred-terms.md)
-- [One wrong read of the journal cut off a log's last flush](bugs/bug-transient-read-of-a-shared-page.md)
 - [A zero-padded offset was read as octal](bugs/bug-zero-padded-offset.md)
-- [A member without a report left before the other copies were verified](bugs/bug-unreported-member-leaves-unverified.md)
-- [The simulator expected the loss of log that no window was owed](bugs/bug-simulator-expects-unreported-loss.md)
-- [The simulated operator gave no `--trust-disks` after damage in the journal](bugs/bug-simulated-operator-ignores-journal-damage.md)
-- [A log with `sync_standbys` 0 never reached its home site](bugs/bug-lone-primary-never-moves.md)
-- [A read without a start began inside the log before a gap](bugs/bug-read-starts-at-a-lower-bound.md)
-- [A restored cluster created unencrypted logs](bugs/bug-restored-cluster-created-unencrypted-logs.md)
-- [Documented steps for keys and pgBackRest failed](bugs/bug-documented-backup-steps-failed.md)
-- [A skipped process blocked the rotation of the authority](bugs/bug-skipped-process-blocks-rotation.md)
-- [`bootstrap` took a node without metadata for empty](bugs/bug-bootstrap-ignores-log-without-metadata.md)
-- [Slow flushes shrank a primary's window (partly open)](bugs/bug-slow-flushes-shrink-the-window.md)
-- [The simulator's check ignored a permission to lose the log of a rejoined member](bugs/bug-check-ignores-permission-for-rejoined-log.md)
-- [A new primary released damaged log that a standby still needed](bugs/bug-hold-omits-damaged-log.md)

@@ -1,6 +1,6 @@
 # The archive
 
-[archive-facts](archive-facts.md) replaces what this says of releases, of creating the identity, and of the hold of suspects.
+> **Partly replaced.** [archive-facts](archive-facts.md) replaced what this says of releases, of creating the identity, and of the hold of suspects. [archive-of-many-logs](archive-of-many-logs.md) gives each log its own archive.
 
 Birchmoor writes 3.5 TB a day, so weeks of history fit on no node, and a standby that was away forced a choice between pinning log and stranding it.
 

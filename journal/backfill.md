@@ -1,5 +1,7 @@
 # Joining at the newest checkpoint, and backfill
 
+> **Partly replaced.** [one-fetcher](one-fetcher.md) replaced the catch-up and the repair. Detached ranges are now scrubbed ([remembered-damage](remembered-damage.md)), and their number has no limit ([history-sweep](history-sweep.md)).
+
 A new standby copied the whole history from the primary, oldest first, and served nothing until it was done: 147 s for 2 GB under load, with a
 peer in the same rack that had every byte. A standby with `history 30d` could not hand its log to a replacement, and one that lost its hold had to
 choose between its last copy and following the primary. All three came from one rule: a log grows only at its end.

@@ -1,6 +1,6 @@
 # Pacing a standby or reader that catches up
 
-The schedulers of [traffic-classes](traffic-classes.md) later replaced these pacers.
+> **Replaced.** The schedulers of [traffic-classes](traffic-classes.md) replaced these pacers.
 
 ## Problem
 

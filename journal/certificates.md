@@ -1,5 +1,7 @@
 # Identity, revocation and renewal
 
+> **Partly replaced.** A revocation by name no longer compares times of issue: see [learned-revocations](learned-revocations.md).
+
 ## Where the identity lives
 
 The subject (`O` for the cluster, `OU` for the role) is the easiest to type, but an organization's authority usually

@@ -1,5 +1,7 @@
 # The client's producer: sequences, pipelines and outcomes
 
+> **Partly replaced.** [client-session](client-session.md) replaced the rule that held back a pipeline's request behind another caller's.
+
 ## Problem
 
 A client must pipeline and batch, retry through failovers without a duplicate, and tell each caller truthfully whether an

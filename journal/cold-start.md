@@ -1,6 +1,6 @@
 # Why does a cluster collapse when thousands of logs wake at once?
 
-The limits of the witnesses' leader under "Left" are removed in [control-plane-throughput](control-plane-throughput.md).
+> **Partly replaced.** [control-plane-throughput](control-plane-throughput.md) removed the limits of the witnesses' leader that are under "Left".
 
 ## The problem
 

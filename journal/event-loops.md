@@ -1,5 +1,7 @@
 # Event loops: no thread hand-off between the socket and the disk
 
+> **Replaced.** [host-and-replica](host-and-replica.md) replaced these loops. [commit-path](commit-path.md) has the current design.
+
 This continues [write-path](write-path.md), from `9b176d4`, which read clients on six epoll threads
 and had a goroutine for each direction of each link.
 

@@ -1,5 +1,7 @@
 # The flush path
 
+> **Partly replaced.** Small flushes now go to the journal, and segments are no longer zero-filled: see [commit-path](commit-path.md).
+
 ## Problem
 
 A saved write waits for the slowest of three flushes, so the flush is most of the commit latency. On one machine those three

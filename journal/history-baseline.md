@@ -1,6 +1,6 @@
 # What the windows are owed, stored by the witnesses
 
-[Window changes](window-changes.md) gives each window its own absent log, ends the limit below, and traces the four failures that were left.
+> **Partly replaced.** [window-changes](window-changes.md) gives each window its own absent log, and ends the limit below. It also traces the four failures that were left.
 
 ## The problem
 

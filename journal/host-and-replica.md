@@ -1,5 +1,7 @@
 # Host and replica: a state machine without I/O, and who runs it
 
+> **Partly replaced.** One committer now runs every replica ([commit-path](commit-path.md)), instead of whichever goroutine queued an event.
+
 This replaces the design of [event-loops](event-loops.md). [pollers](pollers.md) has the measurements of the write path.
 
 ## Problem

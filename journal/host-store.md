@@ -1,6 +1,6 @@
 # One store for the logs of a host
 
-[A metadata file and a record for each log](many-logs-interfaces.md) have since replaced `node.json` and the one configuration. [The host's state machine](host-state-machine.md) now creates, stops and deletes the replicas.
+> **Partly replaced.** [many-logs-interfaces](many-logs-interfaces.md) replaced `node.json` and the single configuration. [host-state-machine](host-state-machine.md) now creates, stops and deletes the replicas.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Checking the redo journal
 
+> **Partly replaced.** A page of the journal now holds entries of several logs, and log can stay there for up to 10 s: see [shared-journal](shared-journal.md).
+
 ## Problem
 
 With the journal, acknowledged log is for about 200 ms in a ring that is overwritten all the time, and in no segment. Its first version passed

@@ -1,6 +1,6 @@
 # Limits for one log: `max_write_rate` and `max_bytes`
 
-The queue in order of arrival has been replaced by the fair one of [overload](overload.md).
+> **Partly replaced.** The fair queue of [overload](overload.md) replaced the queue in order of arrival.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Memory that the budgets missed
 
+> **Partly replaced.** A stalled reader now gives its memory up ([stalled-readers](stalled-readers.md)). The budgets have changed too; the [architecture](../docs/internals/architecture.md#memory-and-backpressure) has the current ones.
+
 ## Problem
 
 The primary's budgets (log cache 96 MiB, appends 64, reads 64, HTTP bodies 183) add up to about 400 MiB. Two workloads

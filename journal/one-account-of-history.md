@@ -1,5 +1,7 @@
 # One account of who has which log
 
+> **Partly replaced.** A member no longer always skips a gap ([one-fetcher](one-fetcher.md)), and the owed log has left the ledger ([history-baseline](history-baseline.md)).
+
 ## The problem
 
 Holds, windows, detached ranges, resync, catch-up, repair, backfill and the archive each kept an account of their own. Operators found about

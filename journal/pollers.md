@@ -1,5 +1,7 @@
 # Pollers: how many threads should serve 3,000 connections?
 
+> **Partly replaced.** The pollers remain, but one committer now runs the replica, and these figures precede it: see [commit-path](commit-path.md).
+
 The goal was to halve the p99 at Birchmoor's load and the CPU time of `c337096ee795`, after the rebuild of [host-and-replica](host-and-replica.md).
 **It was not reached.** [performance](../docs/reference/performance.md) has the current figures. Unless stated, the numbers here are single runs of
 `benchmarks/compare.py` on 32 quiet cores, with 14 processes and 40,000 appends/s of 1 KiB. Latencies are p50 / p99 in ms.

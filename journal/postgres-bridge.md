@@ -1,5 +1,7 @@
 # Carrying PostgreSQL's WAL
 
+> **Partly replaced.** [postgres-timelines](postgres-timelines.md) and [postgres-lineage](postgres-lineage.md) replaced the check of which server may continue the log, and [postgres-restore](postgres-restore.md) the rule for the exit status of `restore-wal`. [postgres-attach](postgres-attach.md) moves the receiver into the log's primary.
+
 ## Problem
 
 A returned `COMMIT` must be restorable from any standby, whatever happens to the receiver. `restore_command` is a new process

@@ -1,6 +1,6 @@
 # What "commits wait for the log" covers
 
-[postgres-fence-proof](postgres-fence-proof.md) replaces what this says about the fence, privileges and duplicate standbys.
+> **Partly replaced.** [postgres-fence-proof](postgres-fence-proof.md) replaced what this says about the fence, privileges and duplicate standbys.
 
 ## The problem
 

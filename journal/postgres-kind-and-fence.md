@@ -1,5 +1,7 @@
 # The log's kind, and the fence
 
+> **Partly replaced.** The fence now also needs a proof that the old primary's commits wait: see [postgres-fence-proof](postgres-fence-proof.md).
+
 ## The problem
 
 On c337096ee795, three ordinary actions lost commits that had returned. The tests of `test/postgres/kind_test.go` and

@@ -1,5 +1,7 @@
 # Proving that a server continues the log
 
+> **Partly replaced.** A slot no longer counts as proof: see [postgres-retained-commit](postgres-retained-commit.md).
+
 ## Problem
 
 A copy that has written other rows of the same lengths, and recycled them, has WAL that equals the database's from there on, apart from times. If it attaches, a restore from an earlier backup mixes both servers' rows.

@@ -1,6 +1,6 @@
 # PostgreSQL's timelines
 
-The rules of "What proves that a server has the log's WAL" are replaced by [postgres-lineage.md](postgres-lineage.md).
+> **Partly replaced.** [postgres-lineage](postgres-lineage.md) replaced the rules of "What proves that a server has the log's WAL".
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # One state machine for the data node
 
+> **Partly replaced.** [host-and-replica](host-and-replica.md) replaced the mutex and the callbacks, and [commit-set-estimate](commit-set-estimate.md) the ranking of standbys.
+
 ## Problem
 
 The simulator has to run the production logic, and the same logic has to sit on a write path with

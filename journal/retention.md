@@ -1,5 +1,7 @@
 # Exact holds, last copies and the age of log
 
+> **Partly replaced.** [one-account-of-history](one-account-of-history.md) replaced the separate accounts of holds and last copies. Since [backfill](backfill.md), a standby can keep old log and still follow the primary.
+
 Five faults of c337096ee795 had one cause: retention worked with one number, or one clock, where it needed a fact for each member or range.
 
 ## Holds across a change of primary

@@ -1,5 +1,7 @@
 # Catching up, fan-out, connections and tail readers
 
+> **Partly replaced.** [catch-up-pacing](catch-up-pacing.md) and then [traffic-classes](traffic-classes.md) replaced the pacer, and [tail-readers](tail-readers.md) the readers' locking.
+
 All figures come from the machines in [separate-machines.md](separate-machines.md): a 64 KiB flush takes
 0.14 to 0.17 ms, a local round trip about 2 ms, and the network is the bottleneck. Latencies are in ms.
 [catch-up-pacing.md](catch-up-pacing.md), [seeding.md](seeding.md) and [tail-readers.md](tail-readers.md) continue this entry.

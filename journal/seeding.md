@@ -1,5 +1,7 @@
 # Seeding from a quiet primary
 
+> **Partly replaced.** A new standby no longer copies its history through the primary's sender: see [backfill](backfill.md).
+
 ## Problem
 
 Seeding should reach 80% of the disk or link. It filled a slow link ([scale.md](scale.md)), but on one machine it got under a third of the disk.

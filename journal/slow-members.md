@@ -1,5 +1,7 @@
 # Replacing a slow synchronous standby
 
+> **Replaced.** One estimate replaced these ranks and rules: see [commit-set-estimate](commit-set-estimate.md).
+
 ## Problem
 
 A write needs every synchronous standby. In `c337096ee795` a frozen one stopped writes for 530 ms, a standby with a sick disk or link was

@@ -4,7 +4,7 @@
 |---|---|---|
 | 12,000 seeds from 27020000 | `b2ee333b` | Two failed, both through the product: [a last copy left with an unreported member](bugs/bug-unreported-member-leaves-with-last-copy.md), and [the status omitted held log](bugs/bug-status-omits-log-awaiting-baseline.md). Both are fixed, and their plans stored. None failed for lack of progress. |
 | 4,000 seeds with an archive, from 27040000 | `b2ee333b` | None failed. |
-| 12,000 seeds from 27050000 | `fe01cbe7` | [One failed](bugs/bug-windows-change-between-power-cuts.md), and is open. |
+| 12,000 seeds from 27050000 | `fe01cbe7` | [One failed](bugs/bug-windows-change-between-power-cuts.md), and was [fixed later](bugs/bug-empty-account-passes-for-a-lost-disk.md). |
 | 4,000 seeds with an archive, from 27070000 | `fe01cbe7` | None failed. |
 
 On 32 cores that other work shared, the first two took 240 and 93 s.

@@ -1,6 +1,6 @@
 # Traffic classes
 
-[queue-prediction](queue-prediction.md) replaced the rate limit and the jitter filter of this entry.
+> **Partly replaced.** [queue-prediction](queue-prediction.md) replaced the rate limit and the jitter filter.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Who decides a change, and how fast a failover is
 
+> **Partly replaced.** The leader now decides the changes of many logs together: see [witnesses-and-many-logs](witnesses-and-many-logs.md).
+
 ## What the Raft log carries
 
 Replicating the change and running `Apply` on every witness gives entries of about 300 bytes. But two releases whose rules differ would

@@ -1,5 +1,7 @@
 # How a restarted witness rejoins
 
+> **Partly replaced.** The reports of every other voter no longer suffice. A restart also needs those of data nodes: see [removed-witnesses](removed-witnesses.md).
+
 ## Problem
 
 Raft assumes that a member never forgets a vote or an entry. A disk restored from an image breaks that and looks valid, and so does the

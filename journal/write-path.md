@@ -1,5 +1,7 @@
 # The write path: from the first version to pollers
 
+> **Replaced.** [event-loops](event-loops.md) replaced this design of the threads. [commit-path](commit-path.md) has the current one.
+
 ## Roofline
 
 All figures are from 32-vCPU KVM guests with one virtio disk, TLS on, with every process and the

@@ -1,4 +1,6 @@
-# Windows that change between power cuts are followed by a recorded loss (open)
+# Windows that change between power cuts were followed by a recorded loss
+
+This is the first report. The bug was then [traced and fixed](bug-empty-account-passes-for-a-lost-disk.md), and a stored plan replaced the test below.
 
 - **Found by:** a sweep of 12,000 seeds, at seed 27052437.
 - **Symptom:** offsets 0 to 8 are recorded as lost, without a disk fault, a limit or an operator's permission.
