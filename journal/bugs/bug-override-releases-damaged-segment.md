@@ -10,3 +10,12 @@
 - **Cost:** that node releases no later log either, and its disk can fill, until the member returns or is removed, or the operator runs `archive release`. `archive.held_bytes` shows the hold, and the refusal of appends names the remedies.
   A damaged segment that no member can repair is still released, since only an intact one can be archived. No format changes.
 - **Test:** `sim.TestOverrideKeepsADamagedSegmentThatIsNotArchived`, `sim.TestDamagedSegmentIsHeldForTheArchiveWhileItsIntactCopiesAreUnreachable`, `sim.TestHoldOfADamagedSegmentKeepsNoNewStandbyOutOfTheCommitSet`, and the oracle of `retention.TestDecideAgreesWithTheRulesForEachPosition`.
+
+## An account that precedes the segment
+
+- **Found by:** reading, and then confirmed in the simulator, under 5 of the first 5 seeds.
+- **Symptom:** after a power cut, the stored ledger ended before the damaged segment, so no account said that a silent standby had it. The primary released its damaged copy once the archive had later log.
+  No intact copy was released: under 20 of 20 seeds the standbys returned with theirs, and it was archived.
+- **Fix:** a silent member may also have the log that it can have been sent since its account (`Holder.SentEnd`). That ends with the primary's log at the time when the member's link ended, or when the term began.
+  So an absence still holds no segment that the same primary wrote later, which was the reason for the rejection above.
+- **Test:** `sim.TestDamagedSegmentIsHeldForTheArchiveAfterTheAccountsOfItsHolders`.

@@ -219,3 +219,42 @@ func TestDeletedObjectIsHeldInAFullStoreAfterARestartOfEveryNode(t *testing.T) {
 		})
 	})
 }
+
+// The primary's stored ledger precedes the damaged segment, so no account says that a standby has an intact copy.
+func TestDamagedSegmentIsHeldForTheArchiveAfterTheAccountsOfItsHolders(t *testing.T) {
+	runScenario(t, useArchiveForever, func(c *scenario) {
+		c.setPolicy("sync_standbys", "0")
+		c.writeHistory(16 << 10)
+		c.runFor(2 * time.Second)
+		c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+		previous := c.n1.getNode().core.GetIdentity().Retention
+		c.waitFor("n1 has stored its ledger", func() bool { return c.n1.getNode().core.GetIdentity().Retention != previous })
+		damaged := ids.Position(c.writeHistory(16 << 10))
+		end := ids.Position(c.writeHistory(16 << 10))
+		c.waitFor("n4 has the segment", func() bool { return c.getDisk(c.n4).durable.End().Position >= end })
+		nodes := c.listHosts(kindNode)
+		applyToEach(nodes, (*host).cutPower)
+		for _, path := range c.getDisk(c.n1).listSegmentFiles() {
+			if _, isFound := c.findSegmentRange(path).Find(damaged); isFound {
+				c.n1.flipBit(path, 8*100)
+			}
+		}
+		c.n1.startProcess()
+		c.waitForWrites()
+		n := c.n1.getNode()
+		n.runStep(n.scrubLog)
+		c.store.faultyUntil = c.now
+		end = ids.Position(c.writeHistory(48 << 10))
+		c.waitFor("the archive has later log", func() bool {
+			extent := c.getArchiveStatus().Extent
+			return extent != nil && extent.End.Position >= end
+		})
+		c.runFor(2 * time.Second)
+		c.require(n.first <= damaged, "the log of n1 starts at position %d, expected its damaged segment at %d", n.first, damaged)
+		applyToEach(nodes[1:], (*host).startProcess)
+		c.waitFor("the segment is archived", func() bool {
+			_, isArchived := c.getArchivedCopy(c.getNewest()).Find(damaged)
+			return isArchived
+		})
+	})
+}

@@ -104,8 +104,9 @@ type memberState struct {
 	archiveID topology.ArchiveID
 	// isNew is true if it was added in this term, and has never been a member.
 	isNew bool
-	// isReconnecting is that of retention.Holder.
-	isReconnecting bool
+	// isReconnecting and sentEnd are those of retention.Holder. wasAttached is as of the last plan.
+	isReconnecting, wasAttached bool
+	sentEnd                     ids.Point
 	// offers holds the log that it may have copied since its report, because it was told where that is.
 	offers []offer
 	// verificationEpoch is that of the first wire.Verification that counts for its departure, or 0.
@@ -287,7 +288,7 @@ func (p *Planner) updateMembers(c *Cluster) {
 		if members[s.ID] = p.members[s.ID]; members[s.ID] != nil {
 			continue
 		}
-		state := &memberState{missingFrom: p.markerEnd, unpinnedAt: max(p.markerEnd, c.Saved.Position)}
+		state := &memberState{missingFrom: p.markerEnd, unpinnedAt: max(p.markerEnd, c.Saved.Position), sentEnd: p.keeper.log.GetState().End}
 		// A resync changes the ID, but neither the name nor the disk.
 		state.isNew = p.configuration != nil && !mayHaveBeenRemoved(p.configuration, s.Name) &&
 			!slices.ContainsFunc(p.plan.Assignments, func(a retention.Assignment) bool { return a.Name == s.Name && !a.IsNew })
@@ -380,6 +381,10 @@ func (p *Planner) describeStandby(c *Cluster, s *Standby) (holder retention.Hold
 	for _, sent := range state.offers {
 		holder.Pending = holder.Pending.Union(sent.ranges)
 	}
+	if s.IsAttached || state.wasAttached {
+		state.sentEnd = p.keeper.log.GetState().End
+	}
+	state.wasAttached, holder.SentEnd = s.IsAttached, state.sentEnd
 	state.isReconnecting = state.isReconnecting && c.Now.Before(p.reportDeadline) && (!s.IsAttached || !s.IsCaughtUp)
 	holder.Member, holder.Name, holder.Archive, holder.IsReconnecting = s.ID, s.Name, state.archiveID, state.isReconnecting
 	holder.HasNoHold = s.State == topology.StateJoining && !s.IsAttached && !s.IsFinishProposed

@@ -29,6 +29,8 @@ type Holder struct {
 	Contact Contact
 	// IsNew is true for an Unknown member that is known not to have been sent any log.
 	IsNew bool
+	// SentEnd bounds the log that a Silent member can have been sent since its account.
+	SentEnd ids.Point
 	// HasNoHold is true for a member that may start at any checkpoint.
 	HasNoHold bool
 	// IsOverLimit is true for a reachable member whose hold costs the nodes too much. Any other
@@ -59,6 +61,11 @@ type Holder struct {
 	// Writers holds the members that can write to the archive, and Uploader the one that is elected, or 0.
 	Writers  []ids.MemberID
 	Uploader ids.MemberID
+}
+
+// getEndPoint returns End with a lower bound for its offset.
+func (h *Holder) getEndPoint() ids.Point {
+	return ids.Point{Position: h.End, Offset: h.Has.Subtract(ids.NewSuffix(ids.Point{Position: h.End})).GetEnd().Offset}
 }
 
 // Input is all that Decide depends on.
@@ -235,8 +242,7 @@ func (d *decision) findOwed() {
 			silent = silent.Union(holder.Has)
 		case Unknown, Reachable:
 		}
-		end := ids.Point{Position: holder.End, Offset: holder.Has.Subtract(ids.NewSuffix(ids.Point{Position: holder.End})).GetEnd().Offset}
-		if suffix := ids.NewSuffix(end); holder.Contact == Unknown && d.mayHaveLog(&holder) {
+		if suffix := ids.NewSuffix(holder.getEndPoint()); holder.Contact == Unknown && d.mayHaveLog(&holder) {
 			unknown = unknown.Union(suffix)
 		} else if holder.Contact == Silent || holder.Contact == Reachable && isAbandoned(member) {
 			later = later.Union(suffix)
@@ -294,7 +300,7 @@ func isAbandoned(member *topology.Member) bool {
 }
 
 // listRepairableLog returns the members' damaged log of which an unreachable member may have an intact copy.
-// withLaterLog also has what a silent member may have received since its account.
+// withLaterLog also has all log after a silent member's account, even beyond Holder.SentEnd.
 func (d *decision) listRepairableLog() (repairable, withLaterLog ids.RangeSet) {
 	var damaged, unreachable, later ids.RangeSet
 	for _, holder := range d.Holders {
@@ -302,7 +308,8 @@ func (d *decision) listRepairableLog() (repairable, withLaterLog ids.RangeSet) {
 			continue
 		}
 		if damaged = damaged.Union(holder.Damaged); holder.Contact == Silent {
-			unreachable, later = unreachable.Union(holder.Has), later.Union(ids.NewSuffix(ids.Point{Position: holder.End}))
+			sent := ids.NewRangeSet(ids.Range{First: holder.getEndPoint(), End: holder.SentEnd})
+			unreachable, later = unreachable.Union(holder.Has).Union(sent), later.Union(ids.NewSuffix(ids.Point{Position: holder.End}))
 		} else if holder.Contact == Unknown && d.mayHaveLog(&holder) {
 			unreachable = unreachable.Union(ids.NewSuffix(ids.Point{Position: holder.End}))
 		}

@@ -50,7 +50,7 @@ func drawInput() *Input {
 		holder.Name, holder.TrimOffset, holder.IsShortOfSpace = fmt.Sprint(id), rand.N[ids.Offset](logEnd/2), rand.N(3) == 0
 		if holder.Contact != Unknown {
 			holder.Has = drawRanges()
-			holder.End = holder.Has.GetEnd().Position
+			holder.End, holder.SentEnd = holder.Has.GetEnd().Position, makePoint(rand.N(logEnd))
 		} else if id != topology.ArchiveHolder {
 			holder.End, holder.IsNew = rand.N[ids.Position](logEnd), rand.N(2) == 0
 		}
@@ -192,7 +192,8 @@ func (o oracle) isRepairableFromLaterLog() bool {
 func (o oracle) isRepairable() bool {
 	return o.isDamaged() &&
 		o.hasHolder(func(h Holder) bool {
-			return h.Member != topology.ArchiveHolder && (h.Contact == Silent && o.isIn(h.Has) || h.Contact == Unknown && !h.IsNew && o.position >= h.End)
+			wasSent := o.isIn(h.Has) || o.position >= h.End && o.position < h.SentEnd.Position
+			return h.Member != topology.ArchiveHolder && (h.Contact == Silent && wasSent || h.Contact == Unknown && !h.IsNew && o.position >= h.End)
 		})
 }
 
