@@ -78,6 +78,7 @@ The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 	flags.IntVar(&logCount, "logs", 0, "number of logs to create and use, instead of the one of --log")
 	flags.IntVar(&options.ActiveLogs, "active-logs", 0, "number of --logs that get load, each from at least one writer (default: all)")
 	flags.Float64Var(&options.LogSkew, "log-skew", 0, "Zipf exponent of the active logs' shares of the load")
+	flags.StringVar(&options.LogPrefix, "log-prefix", bench.DefaultLogPrefix, "`text` that starts the names of --logs; give each load generator its own")
 	flags.BoolVar(&isBursty, "bursty", false, "add bursts of rate and of record size")
 	flags.Var((*units.Duration)(&bursts.Period), "burst-period", "time from one burst of a kind to the next")
 	flags.Var((*units.Duration)(&bursts.Length), "burst-length", "duration of each burst")
@@ -120,7 +121,7 @@ func runBench(command *cobra.Command, options bench.Options, clientCount, logCou
 	target.ReadOptions.Node = verifyNode
 	var loaded bench.Target = target
 	if logCount > 0 {
-		if err := createBenchLogs(command, logCount, options.Timeout); err != nil {
+		if err := createBenchLogs(command, options.LogPrefix, logCount, options.Timeout); err != nil {
 			return err
 		}
 		clientCount, loaded = cmp.Or(clientCount, min(options.Connections, bench.DefaultLogsClientCount)), target.ForLogs(options)
@@ -138,7 +139,7 @@ func runBench(command *cobra.Command, options bench.Options, clientCount, logCou
 	if !hasTimeline {
 		report.Timeline = nil
 	}
-	if err := printReport(command, report, func(output io.Writer) { writeBenchReport(output, report) }); err != nil {
+	if err := printReport(command, report, func(output io.Writer) { writeBenchReport(output, options.LogPrefix, report) }); err != nil {
 		return err
 	}
 	large := cmp.Or(report.Large, &bench.Report{})
@@ -164,14 +165,14 @@ func useSpareCores(command *cobra.Command) error {
 	return devcluster.UseSpareCores(processes)
 }
 
-func writeBenchReport(output io.Writer, report *bench.Report) {
+func writeBenchReport(output io.Writer, logPrefix string, report *bench.Report) {
 	for _, interval := range report.Timeline {
 		fmt.Fprintf(output, "%8.1f s  %7d saved  %s\n", interval.EndSeconds, interval.Saved, describeLatency(interval.Latency))
 	}
 	fmt.Fprintf(output, "Throughput  %.0f records/s, %.1f MB/s, over %.1f s\n", report.RecordsPerSecond, report.MegabytesPerSecond, report.Seconds)
 	fmt.Fprintf(output, "Latency     %s\n", describeLatency(report.Latency))
 	if report.Logs != nil {
-		writeLogsReport(output, report.Logs)
+		writeLogsReport(output, logPrefix, report.Logs)
 	}
 	if report.ScheduleDelay.MaxMs > 0 {
 		fmt.Fprintf(output, "Late start  %s (part of the latency)\n", describeLatency(report.ScheduleDelay))

@@ -19,8 +19,8 @@ import (
 func completeLogOptions(command *cobra.Command, options *bench.Options, logCount int) error {
 	isChanged := command.Flags().Changed
 	switch {
-	case !isChanged("logs") && (isChanged("active-logs") || isChanged("log-skew")):
-		return newUsageError("--active-logs and --log-skew need --logs")
+	case !isChanged("logs") && (isChanged("active-logs") || isChanged("log-skew") || isChanged("log-prefix")):
+		return newUsageError("--active-logs, --log-skew and --log-prefix need --logs")
 	case !isChanged("logs"):
 		return nil
 	case isChanged("log"):
@@ -40,7 +40,7 @@ func completeLogOptions(command *cobra.Command, options *bench.Options, logCount
 }
 
 // createBenchLogs allows timeout for each request's worth of logs.
-func createBenchLogs(command *cobra.Command, logCount int, timeout time.Duration) error {
+func createBenchLogs(command *cobra.Command, prefix string, logCount int, timeout time.Duration) error {
 	cluster, err := admin.OpenClient(findContextPath(command))
 	if err != nil {
 		return err
@@ -48,19 +48,19 @@ func createBenchLogs(command *cobra.Command, logCount int, timeout time.Duration
 	defer cluster.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), timeout*time.Duration(1+logCount/admin.MaxNamesPerCreation))
 	defer cancel()
-	duration, err := bench.CreateLogs(ctx, cluster, logCount)
+	duration, err := bench.CreateLogs(ctx, cluster, prefix, logCount)
 	if err == nil {
 		printProgress(command, "%d logs are writable after %.1f s.", logCount, duration.Seconds())
 	}
 	return classifyChangeError(err)
 }
 
-func writeLogsReport(output io.Writer, report *bench.LogsReport) {
+func writeLogsReport(output io.Writer, prefix string, report *bench.LogsReport) {
 	waits := report.LongestWaitsMs
 	fmt.Fprintf(output, "Busy logs   %s (%d logs)\n", describeLatency(report.Busy), min(len(waits), bench.BusyLogCount))
 	if report.Quiet != nil {
 		fmt.Fprintf(output, "Quiet logs  %s (%d logs)\n", describeLatency(*report.Quiet), len(waits)-bench.BusyLogCount)
 	}
 	longest := slices.Max(waits)
-	fmt.Fprintf(output, "Worst wait  %.3f ms, in %s\n", longest, bench.GetLogName(slices.Index(waits, longest)))
+	fmt.Fprintf(output, "Worst wait  %.3f ms, in %s\n", longest, bench.GetLogName(prefix, slices.Index(waits, longest)))
 }

@@ -33,6 +33,8 @@ type Options struct {
 	// the Zipf exponent of the logs' shares of the load, the first being the busiest. Skew then applies within each log.
 	ActiveLogs int
 	LogSkew    float64
+	// LogPrefix starts the names of those logs, so that load generators on several machines can each have their own.
+	LogPrefix string
 	// Bursts makes the rate and the size uneven. Rate is then the mean.
 	Bursts Bursts
 	// LargeWriters is the number of further connections, each of which appends one

@@ -88,7 +88,7 @@ func (e *Experiment) createEstate(ctx context.Context, logCount int, report *Est
 	if _, err := e.Cluster.WaitUntilHealthy(ctx); err != nil {
 		return err
 	}
-	duration, err := bench.CreateLogs(ctx, e.Cluster.GetAdmin(), logCount)
+	duration, err := bench.CreateLogs(ctx, e.Cluster.GetAdmin(), bench.DefaultLogPrefix, logCount)
 	if err == nil {
 		err = wait.Sleep(ctx, warmupDuration)
 	}
@@ -183,7 +183,7 @@ func (e *Experiment) killNode(ctx context.Context, phase time.Duration, report *
 	if err != nil {
 		return err
 	}
-	report.KilledNode = logs[slices.IndexFunc(logs, func(log admin.LogSummary) bool { return log.Name == bench.GetLogName(0) })].Primary
+	report.KilledNode = logs[slices.IndexFunc(logs, func(log admin.LogSummary) bool { return log.Name == bench.GetLogName(bench.DefaultLogPrefix, 0) })].Primary
 	isAffected := map[string]bool{}
 	for _, log := range logs {
 		isAffected[log.Name] = log.Primary == report.KilledNode || slices.Contains(log.Synchronous, report.KilledNode)
@@ -203,7 +203,7 @@ func (e *Experiment) killNode(ctx context.Context, phase time.Duration, report *
 		return err
 	}
 	for index, waitMs := range report.Failover.Logs.LongestWaitsMs {
-		if isAffected[bench.GetLogName(index)] {
+		if isAffected[bench.GetLogName(bench.DefaultLogPrefix, index)] {
 			report.AffectedWaitMs = max(report.AffectedWaitMs, waitMs)
 		} else {
 			report.OtherWaitMs = max(report.OtherWaitMs, waitMs)
