@@ -82,6 +82,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | **Connections** | |
 | [tls](tls.md) | What do 3,000 simultaneous handshakes cost, and what goes ahead of them? |
 | [grants](grants.md) | Which logs does a certificate reach, and what does it learn of the others? |
+| [audit-trail](audit-trail.md) | Who read, fenced or trimmed a log, and who was refused? |
 | [learned-revocations](learned-revocations.md) | How do clients learn of revocations, and when must an authority not sign? |
 | [certificates](certificates.md) (partly replaced) | Where does an identity live, and how is it renewed and revoked? |
 | [authority](authority.md) | Who may speak for the cluster? |
@@ -124,6 +125,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [sweeps-after-the-redesigns](sweeps-after-the-redesigns.md) | What did 16,000 new seeds and the independent testers find in the redesigns? |
 | [where-the-time-goes](where-the-time-goes.md) | How far is each phase of the main job from the hardware's limit, and why? |
 | [estate-throughput](estate-throughput.md) | What limits 1,200 active logs? |
+| [scale-out](scale-out.md) | Does throughput grow with the machines? |
 | [many-logs-at-scale](many-logs-at-scale.md) | How far are 500 and 3,000 logs from their targets? |
 | [retirement-readers](retirement-readers.md) | Who reads the log of a retiring member, and how fast? |
 | [ci-runner](ci-runner.md) | How does CI use all cores without starving a cluster, and what bounds its time? |

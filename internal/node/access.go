@@ -6,8 +6,11 @@ import (
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/network/access"
+	"github.com/epochlog/epochlog/internal/network/audit"
 	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/node/logkind"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -21,9 +24,11 @@ func (h *Host) getCaller(peer *pki.Identity) access.Caller {
 func (h *Host) resolveLog(peer *pki.Identity, log ids.LogID, right topology.Rights) (*Replica, *wire.Error) {
 	r := h.FindReplica(log)
 	if r == nil {
-		return nil, h.newAbsenceError(log, h.getCaller(peer).CanSee)
+		refusal := h.newAbsenceError(log, h.getCaller(peer).CanSee)
+		h.audit.RecordRefusal(peer, "", refusal)
+		return nil, refusal
 	}
-	if refusal := r.checkAccess(peer, right); refusal != nil {
+	if refusal := r.requireAccess(peer, right); refusal != nil {
 		return nil, refusal
 	}
 	return r, nil
@@ -44,9 +49,48 @@ func (r *Replica) checkAccess(peer *pki.Identity, right topology.Rights) *wire.E
 	return refusal
 }
 
+// requireAccess is checkAccess for a request of peer, whose refusal is audited.
+func (r *Replica) requireAccess(peer *pki.Identity, right topology.Rights) *wire.Error {
+	refusal := r.checkAccess(peer, right)
+	if refusal != nil {
+		r.host.audit.RecordRefusal(peer, r.getAuditedName(), refusal)
+	}
+	return refusal
+}
+
+// checkFenceChange requires topology.RightFence if payload sets or lifts a PostgreSQL fence.
+func (r *Replica) checkFenceChange(peer *pki.Identity, payload record.Payload) *wire.Error {
+	sets, lifts := logkind.FindFenceChanges(payload)
+	if !sets && !lifts {
+		return nil
+	}
+	if refusal := r.requireAccess(peer, topology.RightFence); refusal != nil {
+		return refusal
+	}
+	if sets {
+		r.host.audit.Record(peer, audit.ActionFence, r.getAuditedName())
+	}
+	if lifts {
+		r.host.audit.Record(peer, audit.ActionLift, r.getAuditedName())
+	}
+	return nil
+}
+
+// getAuditedName returns the log's name, or nothing while the replica has no configuration.
+func (r *Replica) getAuditedName() string {
+	if configuration := r.GetConfiguration(); configuration != nil {
+		return configuration.GetName()
+	}
+	return ""
+}
+
 // RunRead calls read for as long as peer may read the log, and then returns the refusal.
-func (r *Replica) RunRead(ctx context.Context, peer *pki.Identity, read func(context.Context) error) error {
-	return r.host.readStreams.Run(ctx, func() *wire.Error { return r.checkAccess(peer, topology.RightRead) }, read)
+func (r *Replica) RunRead(ctx context.Context, peer *pki.Identity, request *wire.ReadRequest, read func(context.Context) error) error {
+	check := func() *wire.Error { return r.requireAccess(peer, topology.RightRead) }
+	return r.host.readStreams.Run(ctx, check, func(ctx context.Context) error {
+		r.host.audit.Record(peer, audit.ActionRead, r.getAuditedName(), "request", request) // First, so that no crash omits it.
+		return read(ctx)
+	})
 }
 
 // appendPermit is a link's last permitted append. It holds while both replicas are open and the record of `default` is the same.

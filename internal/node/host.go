@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/access"
+	"github.com/epochlog/epochlog/internal/network/audit"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -35,6 +36,7 @@ import (
 type Host struct {
 	process     *config.Process
 	logger      *slog.Logger
+	audit       *audit.Trail
 	credentials *pki.Credentials
 	dialer      *transport.Dialer
 	listener    *transport.Server
@@ -90,6 +92,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 	h := &Host{
 		process:           process,
 		logger:            logger,
+		audit:             audit.New(logger),
 		credentials:       credentials,
 		dialer:            &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy},
 		metrics:           newMetrics(),
@@ -167,6 +170,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 		Credentials:    h.credentials,
 		Cluster:        h.process.Cluster,
 		Logger:         h.logger,
+		Refused:        h.audit.RecordConnectionRefusal,
 		MaxConnections: h.process.MaxConnections,
 		HTTP:           handler,
 		Services: map[wire.Service]func(context.Context, *transport.Conn){
@@ -190,7 +194,8 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 	for _, run := range []func(){h.runAnnouncements, h.runMaintenance, h.runScrub, h.runPollers, h.runArchiveDeletions} {
 		h.workers.start(run)
 	}
-	h.stop(h.listener.Serve(h.lifetime, socket))
+	h.stop(h.listener.Serve(audit.WithTrail(h.lifetime, h.audit), socket))
+	h.audit.Flush()
 	h.pollers.Stop()
 	<-h.committerDone
 	h.mesh.Close()
@@ -215,12 +220,12 @@ func (h *Host) closeStorage() (err error) {
 	return errors.Join(err, h.storage.Store.Close())
 }
 
-func (h *Host) runNativeRead(ctx context.Context, client *pki.Identity, log ids.LogID, read reads.ReadFunc) error {
-	r, refusal := h.resolveLog(client, log, topology.RightRead)
+func (h *Host) runNativeRead(ctx context.Context, client *pki.Identity, request *wire.ReadRequest, read reads.ReadFunc) error {
+	r, refusal := h.resolveLog(client, request.Log, topology.RightRead)
 	if refusal != nil {
 		return refusal
 	}
-	return r.RunRead(ctx, client, func(ctx context.Context) error { return read(ctx, r.reader) })
+	return r.RunRead(ctx, client, request, func(ctx context.Context) error { return read(ctx, r.reader) })
 }
 
 // GetCredentials returns the node's certificate.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/node/buffers"
-	"github.com/epochlog/epochlog/internal/node/logkind"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -178,8 +177,8 @@ func (c *session) finishAppend() {
 		request, refusal = replication.NewRequest(message, c.input)
 	}
 	request.LogKind = c.conn.Hello.LogKind
-	if refusal == nil && request.LogKind == topology.LogKindPostgres && logkind.ChangesFence(message.Payload) {
-		refusal = r.checkAccess(&c.conn.Peer, topology.RightFence) // A log of WAL refuses the writers of any other kind.
+	if refusal == nil && request.LogKind == topology.LogKindPostgres { // A log of WAL refuses the writers of any other kind.
+		refusal = r.checkFenceChange(&c.conn.Peer, message.Payload)
 	}
 	switch cost := getAppendCost(len(message.Payload)); {
 	case refusal != nil:

@@ -171,7 +171,10 @@ func (c *session) closeProducer(body []byte) error {
 
 func (c *session) checkWriter(action string) *wire.Error {
 	if peer := &c.conn.Peer; !peer.Role.Permits(pki.RoleWriter) {
-		return wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and %s needs role %s", peer.Name, peer.Role, action, pki.RoleWriter)
+		refusal := wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and %s needs role %s",
+			peer.Name, peer.Role, action, pki.RoleWriter)
+		c.host.audit.RecordRefusal(peer, "", refusal)
+		return refusal
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/audit"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -93,17 +94,20 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 		s.logger.Info("witness started", "address", s.process.Address)
 		loops.Go(s.runTicks)
 		loops.Go(s.runInbox)
+		trail := audit.New(s.logger)
+		defer trail.Flush()
 		listener := &transport.Server{
 			Credentials:    s.credentials,
 			Cluster:        s.process.Cluster,
 			Logger:         s.logger,
+			Refused:        trail.RecordConnectionRefusal,
 			MaxConnections: s.process.MaxConnections,
 			HTTP:           handler,
 			Services:       map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceControl: s.mesh.ServeConn},
 
 			GetConfiguration: s.GetConfiguration,
 		}
-		err = listener.Serve(s.lifetime, socket)
+		err = listener.Serve(audit.WithTrail(s.lifetime, trail), socket)
 	}
 	s.stop(err)
 	loops.Wait()

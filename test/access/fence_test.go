@@ -36,4 +36,5 @@ func TestFenceRecordNeedsTheFenceRight(t *testing.T) {
 	offset, err := handle.Append(ctx, markers...)
 	require.NoError(t, err)
 	require.Equal(t, "offset of the first permitted fence", offset, cursor.Offset)
+	awaitAuditEntries(t, cluster, "lab refusal orders", "lab fence orders", "lab lift_fence orders")
 }

@@ -38,6 +38,8 @@ type Server struct {
 	Services map[wire.Service]func(context.Context, *Conn)
 	// HTTP, if set, serves HTTP. It must check the role that pki.IdentifyPeer returns.
 	HTTP http.Handler
+	// Refused, if set, learns of each authenticated peer whose connection is refused.
+	Refused func(peer *pki.Identity, refusal error)
 	// GetConfiguration, if set, returns a configuration that has the revocations of Credentials, or nil.
 	GetConfiguration func() *topology.View
 }
@@ -179,7 +181,7 @@ func (a *acceptor) establishNative(ctx context.Context, accepted *socket, conn *
 		conn.Refuse(refusal)
 	}
 	if err != nil {
-		return fmt.Errorf("%s %s: %w", conn.Peer.Role, conn.Peer.Name, err)
+		return a.reportRefusal(&conn.Peer, err)
 	}
 	// A new goroutine, because the handshake grew the stack of this one, and a connection
 	// would keep that memory.
@@ -188,6 +190,14 @@ func (a *acceptor) establishNative(ctx context.Context, accepted *socket, conn *
 		a.Services[conn.Hello.Service](ctx, conn)
 	})
 	return nil
+}
+
+// reportRefusal returns err with the name of peer.
+func (a *acceptor) reportRefusal(peer *pki.Identity, err error) error {
+	if a.Refused != nil {
+		a.Refused(peer, err)
+	}
+	return fmt.Errorf("%s %s: %w", peer.Role, peer.Name, err)
 }
 
 func (a *acceptor) establishHTTP(accepted *socket, connection *tls.Conn, peer pki.Identity) error {
@@ -200,7 +210,7 @@ func (a *acceptor) establishHTTP(accepted *socket, connection *tls.Conn, peer pk
 		refuseHTTP(connection, refusal)
 	}
 	if err != nil {
-		return fmt.Errorf("%s %s: %w", peer.Role, peer.Name, err)
+		return a.reportRefusal(&peer, err)
 	}
 	if peer.Role.Permits(pki.RoleReader) { // Members and monitors make few requests, which report health.
 		accepted.runQueue = a.runQueue

@@ -126,6 +126,9 @@ func (a *witnessAdminAPI) executeChange(selector logSelector, writer http.Respon
 	change.Log = log
 	setLogIDHeader(writer, log)
 	outcome, err := client.ExecuteChange(ctx, a.server, change)
+	if !change.DryRun {
+		recordChange(request, selector.name, change.Kind, err, describeOutcome(outcome)...)
+	}
 	if outcome != nil {
 		outcome.Configuration = filterConfiguration(request, outcome.Configuration)
 	}
@@ -166,6 +169,7 @@ func (a *witnessAdminAPI) handleTrustDisks(writer http.ResponseWriter, request *
 		return err
 	}
 	wasWaiting, err := a.trustDisks(request, body)
+	recordChange(request, "", "trust_disks", err, "restores_from_node", body.Restore != nil)
 	if refusal, found := errors.AsType[*topology.RefusalError](err); found {
 		return newRefusalError(refusal)
 	} else if err != nil {

@@ -101,6 +101,7 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 		err = convertReadError(err)
 	}
 	failure := *convertError(err)
+	recordRefusal(request, &failure)
 	if failure.Outcome == "" && (request.Method == http.MethodPost || request.Method == http.MethodDelete) {
 		failure.Outcome = OutcomeRefused
 		if failure.Status == http.StatusInternalServerError {

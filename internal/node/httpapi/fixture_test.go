@@ -82,7 +82,7 @@ func (n *fakeNode) Read(ctx context.Context, request wire.ReadRequest, sink wire
 	})
 }
 
-func (n *fakeNode) RunRead(ctx context.Context, _ *pki.Identity, read func(context.Context) error) error {
+func (n *fakeNode) RunRead(ctx context.Context, _ *pki.Identity, _ *wire.ReadRequest, read func(context.Context) error) error {
 	return read(ctx)
 }
 

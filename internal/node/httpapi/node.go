@@ -25,7 +25,7 @@ type Node interface {
 	GetLogID() ids.LogID
 	Append(ctx context.Context, message wire.Append, releasePayload func()) wire.AppendResult
 	Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error
-	RunRead(ctx context.Context, peer *pki.Identity, read func(context.Context) error) error
+	RunRead(ctx context.Context, peer *pki.Identity, request *wire.ReadRequest, read func(context.Context) error) error
 	GetBounds(context.Context) (wire.Bounds, error)
 	GetBoundsWithoutWaking(context.Context) (wire.Bounds, error)
 	GetLocation() wire.Location

@@ -89,7 +89,7 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 
 // readRecords ends with a refusal once the client loses the right to read.
 func (a *nodeAPI) readRecords(request *http.Request, message wire.ReadRequest, sink wire.ReadSink) error {
-	return a.node.RunRead(request.Context(), new(getIdentity(request)), func(ctx context.Context) error {
+	return a.node.RunRead(request.Context(), new(getIdentity(request)), &message, func(ctx context.Context) error {
 		return a.node.Read(ctx, message, sink)
 	})
 }

@@ -86,6 +86,9 @@ func (a *witnessAdminAPI) handleCreateLogs(writer http.ResponseWriter, request *
 	ctx, cancel := context.WithTimeout(request.Context(), changeTimeout)
 	defer cancel()
 	response, err := admin.ExecuteCreation(ctx, a.server, body, origin)
+	if !body.DryRun {
+		recordChange(request, "", topology.KindCreateLog, err, "names", body.Names)
+	}
 	return writeChangeResult(writer, response, err)
 }
 

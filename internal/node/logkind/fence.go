@@ -19,20 +19,22 @@ const (
 	kindCompressedWAL = 6
 )
 
-// ChangesFence reports whether payload sets or lifts a PostgreSQL fence. A fence that follows WAL in the
+// FindFenceChanges reports whether payload sets or lifts a PostgreSQL fence. A fence that follows WAL in the
 // same append does not count: a receiver repeats the fence in force in that way.
-func ChangesFence(payload record.Payload) bool {
+func FindFenceChanges(payload record.Payload) (sets, lifts bool) {
 	hasWAL := false
 	for data := range payload.Records() {
 		if len(data) < recordHeaderBytes || !bytes.HasPrefix(data, []byte(recordMagic)) {
 			continue
 		}
 		switch kind := data[recordKindIndex]; {
-		case kind == kindLift, !hasWAL && (kind == kindFence || kind == kindReplicaFence):
-			return true
+		case kind == kindLift:
+			lifts = true
+		case !hasWAL && (kind == kindFence || kind == kindReplicaFence):
+			sets = true
 		case kind == kindWAL || kind == kindCompressedWAL:
 			hasWAL = hasWAL || len(data) > recordHeaderBytes
 		}
 	}
-	return false
+	return sets, lifts
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -23,8 +22,8 @@ const maxRequestBytes = 16 << 10
 // ReadFunc answers one request from a Service.
 type ReadFunc func(context.Context, *Service) error
 
-// RunRead calls read with the Service of log, for as long as client may read that. Otherwise it returns a *wire.Error.
-type RunRead func(ctx context.Context, client *pki.Identity, log ids.LogID, read ReadFunc) error
+// RunRead calls read with the Service of the log of request, for as long as client may read that. Otherwise it returns a *wire.Error.
+type RunRead func(ctx context.Context, client *pki.Identity, request *wire.ReadRequest, read ReadFunc) error
 
 // NewConnHandler returns the handler of wire.ServiceRead.
 func NewConnHandler(runRead RunRead) func(context.Context, *transport.Conn) {
@@ -52,7 +51,7 @@ func serveConn(ctx context.Context, conn *transport.Conn, runRead RunRead) {
 		}
 	}()
 	for request := range requests {
-		err := runRead(ctx, &conn.Peer, request.Log, func(ctx context.Context, service *Service) error {
+		err := runRead(ctx, &conn.Peer, request, func(ctx context.Context, service *Service) error {
 			return service.read(ctx, *request, &frameSink{conn: conn}, true, false)
 		})
 		if finishRead(conn, err) != nil {

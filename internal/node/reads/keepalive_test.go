@@ -13,7 +13,6 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/node/traffic"
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -24,7 +23,7 @@ func (n *testNode) dialReadService() *transport.Conn {
 	server := &transport.Server{
 		Credentials: authority.IssueCredentials(pki.RoleNode, "node"), Cluster: authority.Cluster, Logger: slog.New(slog.DiscardHandler),
 		Services: map[wire.Service]func(context.Context, *transport.Conn){
-			wire.ServiceRead: NewConnHandler(func(ctx context.Context, _ *pki.Identity, _ ids.LogID, read ReadFunc) error {
+			wire.ServiceRead: NewConnHandler(func(ctx context.Context, _ *pki.Identity, _ *wire.ReadRequest, read ReadFunc) error {
 				return read(ctx, n.Service)
 			}),
 		},

@@ -16,7 +16,8 @@ func TestNodeRecognizesTheAppendsThatChangeAFence(t *testing.T) {
 		for _, data := range records {
 			payload = payload.AppendRecord(data)
 		}
-		return logkind.ChangesFence(payload)
+		sets, lifts := logkind.FindFenceChanges(payload)
+		return sets || lifts
 	}
 	lift := EncodeMarker(database, KindLift, 1)
 	for _, fence := range []Fence{{Timeline: 1}, {Timeline: 1, Time: 2}} {

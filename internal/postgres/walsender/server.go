@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/network/audit"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -49,6 +50,7 @@ type server struct {
 	Options
 	tlsConfig      *tls.Config
 	monitor        *monitor
+	audit          *audit.Trail
 	sessionSlots   *semaphore.Weighted
 	refusalLimiter rate.Sometimes
 }
@@ -57,10 +59,11 @@ type server struct {
 // It closes the listener, and waits for the sessions. The cluster need not be reachable yet.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	s := &server{
-		Options: options, tlsConfig: options.Credentials.NewServerTLS(), monitor: newMonitor(options),
+		Options: options, tlsConfig: options.Credentials.NewServerTLS(), monitor: newMonitor(options), audit: audit.New(options.Logger),
 		sessionSlots: semaphore.NewWeighted(maxSessions), refusalLimiter: rate.Sometimes{First: 20, Interval: time.Second},
 	}
 	s.tlsConfig.NextProtos = []string{"postgresql"}
+	defer s.audit.Flush()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	callerCtx := ctx

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"maps"
 	"net"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/epochlog/epochlog/internal/network/audit"
 	"github.com/epochlog/epochlog/internal/network/pki"
 )
 
@@ -51,8 +53,12 @@ func (s *session) start(ctx context.Context, socket net.Conn) error {
 	}
 	s.logger = s.logger.With("certificate", peer.Name, "application_name", startup.Parameters["application_name"])
 	if err := s.admitPeer(ctx, socket, &peer, startup.Parameters["replication"]); err != nil {
+		if failure, isFound := errors.AsType[*sqlError](err); isFound && failure.state == stateInvalidAuthorization {
+			s.audit.Record(&peer, audit.ActionRefusal, s.Admin.GetLogName(), "reason", failure.message)
+		}
 		return err
 	}
+	s.audit.Record(&peer, audit.ActionRead, s.Admin.GetLogName(), "application_name", startup.Parameters["application_name"])
 	if !s.sessionSlots.TryAcquire(1) {
 		return newError(stateTooManyConnections, "the server is at its limit of %d replication connections", maxSessions)
 	}
