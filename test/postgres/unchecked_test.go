@@ -1,8 +1,12 @@
 package postgres
 
 import (
+	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 // startCheckedPrimary returns once the log has stored a check.
@@ -108,4 +112,24 @@ func TestPostgresLaggingStreamDoesNotHideAReload(t *testing.T) {
 	primary.awaitCondition("flush_lsn > '" + savedLSN + "'::pg_lsn + (256 << 10) FROM pg_stat_replication WHERE application_name = 'epochlog'")
 	receiver.stop(syscall.SIGKILL)
 	f.expectStatus(3, "--accept-async", "", "postgres", "fence")
+}
+
+func TestPostgresFenceWaitsForALaggingStream(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments)
+	primary := f.startServer("primary", synchronousSetting).awaitWritable()
+	link, _ := f.startProxiedReceiver(primary)
+	f.awaitVerifiedState(primary)
+	link.bytesPerSecond.Store(256 << 10)
+	primary.executeLocally("PERFORM pg_logical_emit_message(true, '', repeat('x', 2 << 20))")
+	results := make(chan clustertest.Result, 1)
+	go func() { results <- f.cluster.Run("", "postgres", "fence") }()
+	f.awaitDatabase("lagging, or the fence has ended", func(database *admin.DatabaseStatus) bool {
+		return strings.Contains(database.Detail, "the log still lacks WAL") || len(results) > 0
+	})
+	link.bytesPerSecond.Store(0)
+	if result := <-results; result.Status != 0 {
+		t.Fatalf("the fence gave %v, expected exit status 0", result)
+	}
 }

@@ -58,13 +58,24 @@ type hostProbe struct {
 
 func (a *assessment) isStreaming() bool { return a.State == wire.ReceiverStreaming }
 
+// isBlockedByLag reports whether the streaming receiver has yet to save the WAL before its check. No other reason is reported and not stored.
+func (a *assessment) isBlockedByLag(options Options) bool {
+	isAccepted := slices.Contains(slices.Concat(options.AcceptedNames, a.AcceptedNames), logview.UnverifiedException)
+	return a.UnverifiedReason != "" && !a.stored.IsUnverified && !isAccepted
+}
+
 // assessOldPrimary asks the receivers, the log and if necessary the servers. candidate may be nil.
 func assessOldPrimary(ctx context.Context, logClient *client.Client, options Options, candidate *replica) (assessment, error) {
 	reporter := logClient.NewReceiverReporter()
 	defer reporter.Close()
 	var probes map[string]hostProbe
+	var pendingCheckID uint64
+	lagDeadline := time.Now().Add(undecidedTimeout)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		lagDeadline = deadline.Add(-time.Until(deadline) / 2) // The rest is for saving the fence and for the replay.
+	}
 	for startedAt := time.Now(); ; wait.Sleep(ctx, replayPollInterval) {
-		report, err := queryReceivers(ctx, reporter)
+		report, err := queryReceivers(ctx, reporter, pendingCheckID)
 		if err != nil {
 			return assessment{}, err
 		}
@@ -78,8 +89,11 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 			return assessment{}, err
 		}
 		hosts, isDetached := successorHosts, !result.isStreaming() || report.CheckID == 0
-		if isDetached {
+		if pendingCheckID = 0; isDetached {
 			hosts = append(slices.Clip(hosts), stored.Host)
+		} else if result.isBlockedByLag(options) && time.Now().Before(lagDeadline) {
+			pendingCheckID, startedAt = report.CheckID, time.Now() // A new check would wait for later WAL, and so never end under load.
+			continue
 		}
 		probes = probeHosts(ctx, view, stored, options, hosts, probes)
 		if err := result.storeProbes(ctx, logClient, view, probes); errors.Is(err, client.ErrConflict) {
@@ -102,9 +116,9 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 	}
 }
 
-// queryReceivers returns the reply to a wire.ReceiverQuery once no check is running.
-func queryReceivers(ctx context.Context, sink logview.ReportSink) (*wire.ReceiverStatus, error) {
-	report := &wire.ReceiverStatus{State: wire.ReceiverQuery}
+// queryReceivers returns the reply to a wire.ReceiverQuery once no check is running. It requests a new one if pendingCheckID is 0.
+func queryReceivers(ctx context.Context, sink logview.ReportSink, pendingCheckID uint64) (*wire.ReceiverStatus, error) {
+	report := &wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: pendingCheckID}
 	for report.State == wire.ReceiverQuery {
 		var err error
 		if report, err = logview.QueryPrimary(ctx, sink, wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: report.CheckID}); err != nil {
@@ -280,11 +294,12 @@ func (a *assessment) refuseUnaccepted(acceptedNames []string) error {
 // recheckOldPrimary finds a setting that has changed while the fence waited. A failover often stops or restarts
 // the old primary at this point, so it needs no new proof.
 func recheckOldPrimary(ctx context.Context, logClient *client.Client, options Options, candidate *replica) error {
+	options.AcceptedNames = append(slices.Clone(options.AcceptedNames), logview.UnverifiedException)
 	result, err := assessOldPrimary(ctx, logClient, options, candidate)
 	if err != nil {
 		return err
 	}
-	return result.refuseUnaccepted(append(slices.Clone(options.AcceptedNames), logview.UnverifiedException))
+	return result.refuseUnaccepted(options.AcceptedNames)
 }
 
 // confirmStoredState fails for what a receiver has stored between the previous assessment and the fence.
