@@ -21,6 +21,13 @@ It also protects where the system ID does not: a fence of a copy's log refuses t
 The name comes from the log's name, not its ID, since operators write it in settings. So a log that is created again takes over its predecessor's slot, which would otherwise retain WAL forever.
 Only a hyphen maps to an underscore without a hash, so `a-b`, `a_b` and `a.b` differ.
 
+## `default` with the name of another log
+
+`default` keeps its free names, which earlier releases documented. With the slot and the name of `orders`, its fence passed while the receiver of `orders` waited for the slot, and the next `COMMIT` returned.
+A waiting receiver has no connection, so it is the same as any replication client that takes the name after a check.
+A new `attach`, and `receive` into an empty log, now refuse a name that belongs to a log which they can list. Refusing it at every start would let the creation of a log stop another database's commits,
+and refusing the prefix would break set-ups of earlier releases.
+
 ## Receivers in a node
 
 A node lists its replicas four times a second, and starts a goroutine for each whose log is attached. That one follows the replica's own changes, so a failover does not wait for the list, and a log without a database costs no goroutine or timer.

@@ -64,6 +64,12 @@ it drops a host that may have the database, whose commits then stop.`,
 			if current.Database != nil {
 				keepOmittedSettings(flags, &database, current.Database, isDefaultLog(getLogName(command)))
 			}
+			isNewName := current.Database == nil || current.Database.ApplicationName != database.ApplicationName
+			if isNewName && mayBeNameOfOtherLog(command, database.ApplicationName) {
+				if err := refuseNameOfOtherLog(command, database.ApplicationName); err != nil {
+					return err
+				}
+			}
 			return changeFlags.runChange(command, adminClient, topology.Change{Kind: topology.KindSetDatabase, Database: &database}, nil)
 		})(command, arguments)
 	}
