@@ -3,6 +3,7 @@ package clustertest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -129,14 +130,26 @@ func (c *Cluster) finish() {
 	if c.t.Failed() {
 		c.t.Logf("status: %v", c.Run("", "status"))
 		c.t.Logf("history: %v", c.Run("", "history"))
-		for _, process := range c.ListProcesses() {
-			content, _ := os.ReadFile(c.GetLogPath(process.Name))
-			_ = os.WriteFile(filepath.Join(c.t.ArtifactDir(), process.Name+".log"), content, 0o600) // The flag -artifacts keeps it.
-			lines := slices.Collect(strings.Lines(string(content)))
-			c.t.Logf("log of %s (%s):\n%s", process.Name, process.State, strings.Join(lines[max(0, len(lines)-dumpedLineCount):], ""))
-		}
+		c.reportProcesses()
 	}
 	c.Close()
+}
+
+// reportProcesses prints the end of each log. Then it ends the processes, and stores their logs and stacks for the flag -artifacts.
+func (c *Cluster) reportProcesses() {
+	var names []string
+	for _, process := range c.ListProcesses() {
+		content, _ := os.ReadFile(c.GetLogPath(process.Name))
+		lines := slices.Collect(strings.Lines(string(content)))
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.PID)) // It shows a signal that the test did not send, and the CPU time.
+		c.t.Logf("log of %s (%s; %.100s):\n%s", process.Name, process.State, stat, strings.Join(lines[max(0, len(lines)-dumpedLineCount):], ""))
+		names = append(names, process.Name)
+	}
+	_ = c.DumpStacks(names...) // It fails only if the test has closed the cluster.
+	for _, name := range names {
+		content, _ := os.ReadFile(c.GetLogPath(name))
+		_ = os.WriteFile(filepath.Join(c.t.ArtifactDir(), name+".log"), content, 0o600)
+	}
 }
 
 // Must fails the test if err is not nil.

@@ -83,7 +83,7 @@ func (c *child) hasExited() bool {
 }
 
 func (c *child) sendSignal(signal syscall.Signal) {
-	if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
+	if signal == syscall.SIGKILL || signal == syscall.SIGTERM || signal == syscall.SIGQUIT {
 		c.exitExpected.Store(true)
 	}
 	_ = c.command.Process.Signal(signal) // fails only if the process has exited

@@ -130,6 +130,11 @@ func (c *Cluster) Terminate(names ...string) error {
 	return c.signalProcesses(names, (*child).waitForExit, syscall.SIGTERM, syscall.SIGCONT)
 }
 
+// DumpStacks sends SIGQUIT, and waits until the processes have logged their goroutines and are gone.
+func (c *Cluster) DumpStacks(names ...string) error {
+	return c.signalProcesses(names, (*child).waitForExit, syscall.SIGQUIT, syscall.SIGCONT)
+}
+
 // Pause sends SIGSTOP, and waits until the processes are frozen.
 func (c *Cluster) Pause(names ...string) error {
 	return c.signalProcesses(names, (*child).waitForStop, syscall.SIGSTOP)
