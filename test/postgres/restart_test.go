@@ -293,7 +293,7 @@ func TestPostgresFenceSeesADefaultThatWasSetAndResetWithoutTheLog(t *testing.T) 
 				f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
 				f.awaitDatabase("attached", func(database *admin.DatabaseStatus) bool { return database.Attached })
 			}
-			f.expectStatus(3, acceptUnverified, "", "postgres", "fence")
+			f.expectStatus(3, acceptUnverified, "", "postgres", "fence", "--timeout", "20s") // It waits half of that for a backlog of 64 s.
 			if checker == "fence" {
 				f.startReceiver(primary)
 			}

@@ -58,10 +58,12 @@ type hostProbe struct {
 
 func (a *assessment) isStreaming() bool { return a.State == wire.ReceiverStreaming }
 
-// isBlockedByLag reports whether the streaming receiver has yet to save the WAL before its check. No other reason is reported and not stored.
+// isBlockedByLag reports whether the fence would be refused only because the streaming receiver has yet to save the WAL before its check.
+// No other reason is reported and not stored.
 func (a *assessment) isBlockedByLag(options Options) bool {
-	isAccepted := slices.Contains(slices.Concat(options.AcceptedNames, a.AcceptedNames), logview.UnverifiedException)
-	return a.UnverifiedReason != "" && !a.stored.IsUnverified && !isAccepted
+	checked := wire.ReceiverStatus{Exceptions: a.Exceptions, AcceptedNames: slices.Concat(options.AcceptedNames, a.AcceptedNames)}
+	return a.UnverifiedReason != "" && !a.stored.IsUnverified &&
+		len(checked.ListUnaccepted()) == 0 && !slices.Contains(checked.AcceptedNames, logview.UnverifiedException)
 }
 
 // assessOldPrimary asks the receivers, the log and if necessary the servers. candidate may be nil.
