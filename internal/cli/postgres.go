@@ -23,7 +23,7 @@ import (
 func newPostgresCommand() *cobra.Command {
 	command := &cobra.Command{Use: "postgres", Short: "Keep a PostgreSQL database's WAL in the log, and restore from it"}
 	command.AddCommand(newPostgresAttachCommand(), newPostgresDetachCommand(), newPostgresDemoCommand(), newPostgresWrapCommand())
-	command.AddCommand(newPostgresBackupCommand())
+	command.AddCommand(newPostgresSetupCommand(), newPostgresDoctorCommand(), newPostgresBackupCommand())
 	command.AddCommand(newPostgresReceiveCommand(), newPostgresServeCommand(), newPostgresRestoreCommand(), newPostgresRestoreWALCommand(), newPostgresFenceCommand(), newPostgresTrimCommand())
 	return command
 }

@@ -34,23 +34,11 @@ it drops a host that may have the database, whose commits then stop.`,
 	}
 	hideDSNInUsageErrors(command)
 	flags := command.Flags()
-	flags.StringSliceVar(&database.Hosts, "host", nil, "`addresses` of every server that may be the database's primary")
-	flags.StringVar(&database.User, "user", "epochlog", "`role` with the REPLICATION attribute")
-	flags.StringVar(&database.SSLMode, "sslmode", "prefer", "libpq's `mode`: disable, allow, prefer, require, verify-ca or verify-full")
-	addReceiverNameFlags(flags, &database.Slot, &database.ApplicationName)
-	addAcceptAsyncFlag(flags, &database.AcceptedNames)
+	addDatabaseFlags(flags, &database)
 	requireFlags(command, "host")
 	changeFlags := addChangeFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		for index, host := range database.Hosts {
-			if _, _, err := net.SplitHostPort(host); err != nil {
-				database.Hosts[index] = net.JoinHostPort(host, defaultPostgresPort)
-			}
-		}
-		if slices.Equal(database.AcceptedNames, []string{""}) {
-			database.AcceptedNames = nil
-		}
-		if err := resolveReceiverNames(command, "slot", "application-name"); err != nil {
+		if err := normalizeDatabase(command, &database); err != nil {
 			return err
 		}
 		if err := database.Validate(); err != nil {
@@ -74,6 +62,27 @@ it drops a host that may have the database, whose commits then stop.`,
 		})(command, arguments)
 	}
 	return command
+}
+
+func addDatabaseFlags(flags *pflag.FlagSet, database *topology.Database) {
+	flags.StringSliceVar(&database.Hosts, "host", nil, "`addresses` of every server that may be the database's primary")
+	flags.StringVar(&database.User, "user", "epochlog", "`role` with the REPLICATION attribute")
+	flags.StringVar(&database.SSLMode, "sslmode", "prefer", "libpq's `mode`: disable, allow, prefer, require, verify-ca or verify-full")
+	addReceiverNameFlags(flags, &database.Slot, &database.ApplicationName)
+	addAcceptAsyncFlag(flags, &database.AcceptedNames)
+}
+
+// normalizeDatabase completes the values of addDatabaseFlags.
+func normalizeDatabase(command *cobra.Command, database *topology.Database) error {
+	for index, host := range database.Hosts {
+		if _, _, err := net.SplitHostPort(host); err != nil {
+			database.Hosts[index] = net.JoinHostPort(host, defaultPostgresPort)
+		}
+	}
+	if slices.Equal(database.AcceptedNames, []string{""}) {
+		database.AcceptedNames = nil
+	}
+	return resolveReceiverNames(command, "slot", "application-name")
 }
 
 // keepOmittedSettings copies from current each setting whose flag is not on the command line.

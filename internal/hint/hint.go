@@ -18,7 +18,7 @@ var concernsLog = map[string]bool{
 	"postgres attach": true, "postgres detach": true, "postgres fence": true, "postgres receive": true, "postgres restore": true,
 	"postgres restore-wal": true, "postgres serve": true, "postgres trim": true, "postgres wrap": true,
 	"postgres backup create": true, "postgres backup list": true, "postgres backup verify": true, "postgres backup delete": true,
-	"postgres backup register": true,
+	"postgres backup register": true, "postgres setup": true, "postgres doctor": true,
 }
 
 // ConcernsLog reports whether command, such as "policy set", acts on one log instead of the cluster.

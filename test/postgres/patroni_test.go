@@ -131,28 +131,15 @@ func TestPostgresUnderPatroni(t *testing.T) {
 }
 
 func startPatroniRun(t *testing.T, memberCount int, topology *config.Topology) *patroniRun {
-	patroniPath, etcdPath := testenv.FindProgram(t, "patroni"), testenv.FindProgram(t, "etcd")
+	patroniPath := testenv.FindProgram(t, "patroni")
 	r := &patroniRun{fixture: newFixture(t, topology), patroniPath: patroniPath, transactions: &load{t: t}}
 	r.issueBundle("writer", "fence")
 	r.cluster.MustRun("", "postgres", "wrap", "--bin-dir", r.binaryDirectory, r.getPath("bin"))
-	ports := portset.New()
-	t.Cleanup(ports.ReleaseAll)
-	reserveAddress := func() string {
-		address, err := ports.ReserveFree()
-		require.NoError(t, err)
-		return address
-	}
-	etcdAddress, etcdPeer := reserveAddress(), "http://"+reserveAddress()
-	// A flush of etcd that exceeds retry_timeout would demote the leader. No fault restarts etcd.
-	startProcess(t, r.newProgram(etcdPath, "--unsafe-no-fsync", "--data-dir", "etcd", "--listen-client-urls", "http://"+etcdAddress, "--advertise-client-urls", "http://"+etcdAddress,
-		"--listen-peer-urls", etcdPeer, "--initial-advertise-peer-urls", etcdPeer, "--initial-cluster", "default="+etcdPeer), syscall.SIGKILL).
-		awaitOutput("set the initial cluster version") // Patroni exits if it starts sooner.
-
-	r.etcdAddress = etcdAddress
+	etcdAddress := r.startEtcd()
 
 	var hosts []string
 	for index := range memberCount {
-		address, member := reserveAddress(), &patroniMember{name: fmt.Sprint("db", index+1), apiAddress: reserveAddress()}
+		address, member := reserveAddress(t), &patroniMember{name: fmt.Sprint("db", index+1), apiAddress: reserveAddress(t)}
 		_, port, _ := net.SplitHostPort(address)
 		member.server = &server{installation: r.installation, dsn: "host=127.0.0.1 user=postgres sslmode=disable connect_timeout=5 port=" + port}
 		member.peerProxies = []*proxy{startProxy(t, etcdAddress), startProxy(t, member.apiAddress), startProxy(t, address)}
@@ -179,6 +166,27 @@ func startPatroniRun(t *testing.T, memberCount int, topology *config.Topology) *
 		r.transactions.startReconnectingWorkers(member.dsn, 4)
 	}
 	return r
+}
+
+// reserveAddress returns a loopback address that no outgoing connection takes before the test ends.
+func reserveAddress(t testing.TB) string {
+	ports := portset.New()
+	t.Cleanup(ports.ReleaseAll)
+	address, err := ports.ReserveFree()
+	require.NoError(t, err)
+	return address
+}
+
+// startEtcd sets and returns etcdAddress.
+func (r *patroniRun) startEtcd() string {
+	address, peer := reserveAddress(r.t), "http://"+reserveAddress(r.t)
+	// A flush of etcd that exceeds retry_timeout would demote the leader. No fault restarts etcd.
+	command := r.newProgram(testenv.FindProgram(r.t, "etcd"), "--unsafe-no-fsync", "--data-dir", "etcd",
+		"--listen-client-urls", "http://"+address, "--advertise-client-urls", "http://"+address,
+		"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster", "default="+peer)
+	startProcess(r.t, command, syscall.SIGKILL).awaitOutput("set the initial cluster version") // Patroni exits if it starts sooner.
+	r.etcdAddress = address
+	return address
 }
 
 func (s *server) getTimeline() uint32 {

@@ -50,6 +50,11 @@ func (h Host) ConnectSQL(ctx context.Context, database string) (*pgconn.PgConn, 
 	return h.connect(ctx, database, map[string]string{"replication": "database", "default_transaction_isolation": "read committed"})
 }
 
+// ConnectClient opens an ordinary connection, which a server without a free walsender accepts too.
+func (h Host) ConnectClient(ctx context.Context) (*pgconn.PgConn, error) {
+	return h.connect(ctx, cmp.Or(h.GetDatabase(), "postgres"), map[string]string{"default_transaction_isolation": "read committed"})
+}
+
 // attemptError is the failure of one attempt to log in.
 type attemptError struct {
 	error
@@ -91,7 +96,7 @@ func (h Host) connect(ctx context.Context, database string, settings map[string]
 	var failures connectError
 	for _, address := range addresses {
 		config.LookupFunc = func(context.Context, string) ([]string, error) { return []string{address}, nil }
-		config.Password = prepareForSCRAM(password)
+		config.Password = PrepareForSCRAM(password)
 		conn, addressFailures := h.connectAddress(ctx, config)
 		// The other methods take it unchanged. ldap, pam and radius do not refuse with stateInvalidPassword.
 		if config.Password != password && hasSQLState(addressFailures, classInvalidAuthorization) {
@@ -112,8 +117,8 @@ func (h Host) connect(ctx context.Context, database string, settings map[string]
 	return nil, failures
 }
 
-// prepareForSCRAM applies SASLprep, as PostgreSQL does where that is possible. pgconn applies another profile, which leaves "µ" and "²".
-func prepareForSCRAM(password string) string {
+// PrepareForSCRAM applies SASLprep, as PostgreSQL does where that is possible. pgconn applies another profile, which leaves "µ" and "²".
+func PrepareForSCRAM(password string) string {
 	prepared, err := stringprep.SASLprep.Prepare(password)
 	if err != nil || prepared == "" {
 		return password

@@ -26,11 +26,16 @@ var sizeUnitBytes = map[string]float64{"B": 1, "kB": 1 << 10, "": 1 << 20, "MB":
 
 // formatKeptWALSetting returns the line that is recommended for a database with segments of segmentBytes.
 func formatKeptWALSetting(segmentBytes walformat.LSN) string {
-	return fmt.Sprintf("wal_keep_size = '%dGB'", max(1, uint64(minKeptSegmentCount*segmentBytes>>30)))
+	return "wal_keep_size = '" + FormatKeepSize(segmentBytes) + "'"
 }
 
-// isKeepSizeTooSmall takes a value of wal_keep_size, or "" for the default of 0. It is false for a value that it cannot parse.
-func isKeepSizeTooSmall(size string, segmentBytes walformat.LSN) bool {
+// FormatKeepSize returns the wal_keep_size that is recommended for segments of segmentBytes.
+func FormatKeepSize(segmentBytes walformat.LSN) string {
+	return fmt.Sprintf("%dGB", max(1, uint64(minKeptSegmentCount*segmentBytes>>30)))
+}
+
+// IsKeepSizeTooSmall takes a value of wal_keep_size, or "" for the default of 0. It is false for a value that it cannot parse.
+func IsKeepSizeTooSmall(size string, segmentBytes walformat.LSN) bool {
 	size = strings.TrimSpace(size)
 	number := strings.TrimRight(size, "kMGTB")
 	value, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
@@ -53,7 +58,7 @@ func checkKeptWAL(directory string, openArchive func() (*logview.View, error)) e
 	if err != nil {
 		return err
 	}
-	if isKeepSizeTooSmall(settings.Find("wal_keep_size").Value, a.SegmentBytes) {
+	if IsKeepSizeTooSmall(settings.Find("wal_keep_size").Value, a.SegmentBytes) {
 		return misconfigurationError{fmt.Errorf("wal_keep_size is below %dMB, so this server would recycle the WAL that proves its lineage to the log; "+
 			"set %s, and start the server again", uint64(minKeptSegmentCount*a.SegmentBytes>>20), formatKeptWALSetting(a.SegmentBytes))}
 	}
@@ -66,13 +71,13 @@ func (o *RecoveryOptions) ensureKeptWAL(ctx context.Context, a *logview.View) er
 	size := readDirectoryConfiguration(o.DataDirectory).Find("wal_keep_size").Value
 	if size == "" && !datadir.HasFile(o.DataDirectory, datadir.ConfigurationName) {
 		state, _, _ := a.ReadSourceState(ctx) // A recovery to a target must not fail for the log's last records.
-		if state.WALKeepSize == "" || !isKeepSizeTooSmall(state.WALKeepSize, a.SegmentBytes) {
+		if state.WALKeepSize == "" || !IsKeepSizeTooSmall(state.WALKeepSize, a.SegmentBytes) {
 			o.Report("The backup has no %s. Make sure that yours sets wal_keep_size, or the log may refuse this database later.",
 				datadir.ConfigurationName)
 			return nil
 		}
 	}
-	if !isKeepSizeTooSmall(size, a.SegmentBytes) {
+	if !IsKeepSizeTooSmall(size, a.SegmentBytes) {
 		return nil
 	}
 	setting := formatKeptWALSetting(a.SegmentBytes)

@@ -1,0 +1,90 @@
+package setup
+
+import (
+	"crypto/hmac"
+	"crypto/pbkdf2"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/epochlog/epochlog/internal/postgres/dsn"
+)
+
+// scramIterationCount is PostgreSQL's default.
+const scramIterationCount = 4096
+
+// verifierPattern matches the iteration count and the salt of a SCRAM verifier.
+var verifierPattern = regexp.MustCompile(`^SCRAM-SHA-256\$(\d{1,7}):([^$]+)\$`)
+
+func checkRole(s *state) *Finding {
+	name := quoteIdentifier(s.options.Database.User)
+	switch role := s.Role; {
+	case role == nil:
+		return s.newRoleFinding(fmt.Sprintf("the role %s does not exist", name), "CREATE ROLE "+name+" LOGIN REPLICATION IN ROLE pg_read_all_stats")
+	case !role.CanLogIn || !role.CanReplicate || !role.CanReadStatistics:
+		return s.newRoleFinding(fmt.Sprintf("the role %s lacks LOGIN, REPLICATION or the privileges of pg_read_all_stats", name),
+			"ALTER ROLE "+name+" LOGIN REPLICATION INHERIT", "GRANT pg_read_all_stats TO "+name)
+	default:
+		return nil
+	}
+}
+
+// newRoleFinding commits without waiting for a receiver that cannot log in before that commit.
+func (s *state) newRoleFinding(problem string, statements ...string) *Finding {
+	if s.isReceiverRequired() && !s.isStreaming() {
+		statements = append(append([]string{"BEGIN", "SET LOCAL synchronous_commit = local"}, statements...), "COMMIT")
+	}
+	return newSQLFinding(problem, statements...)
+}
+
+func checkPassword(s *state) *Finding {
+	name, password, verifier := quoteIdentifier(s.options.Database.User), s.options.Password, ""
+	if s.Role != nil {
+		verifier = s.Role.Verifier
+	}
+	finding := &Finding{
+		Problem: fmt.Sprintf("the role %s has no password", name), Advice: "Pass --password-file, or run in psql:", Lines: []string{`\password ` + name},
+	}
+	switch {
+	case password == "" && verifier == "" && s.needsPassword():
+		return finding
+	case password == "" || isVerifierOf(verifier, password):
+		return nil
+	case verifier != "":
+		finding.Problem = fmt.Sprintf("the role %s does not have the password of --password-file", name)
+	}
+	if verifier != "" && (s.isAttached() || s.isReceiverRequired()) {
+		finding.Advice = "A change would block all commits until the nodes have it. Correct the file, or update the nodes and run in psql:"
+		return finding
+	}
+	// Only the verifier reaches the server and its statement log.
+	verifier = computeVerifier(password, []byte(rand.Text()), scramIterationCount)
+	finding.Advice = "Run in psql:"
+	finding.statements = s.newRoleFinding("", "ALTER ROLE "+name+" PASSWORD "+quoteLiteral(verifier)).statements
+	return finding
+}
+
+// computeVerifier returns the form in which pg_authid stores a password, following RFC 5802.
+func computeVerifier(password string, salt []byte, iterationCount int) string {
+	salted, _ := pbkdf2.Key(sha256.New, dsn.PrepareForSCRAM(password), salt, iterationCount, sha256.Size) // It fails only for other lengths.
+	deriveKey := func(label string) []byte {
+		mac := hmac.New(sha256.New, salted)
+		mac.Write([]byte(label))
+		return mac.Sum(nil)
+	}
+	storedKey, encode := sha256.Sum256(deriveKey("Client Key")), base64.StdEncoding.EncodeToString
+	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s", iterationCount, encode(salt), encode(storedKey[:]), encode(deriveKey("Server Key")))
+}
+
+func isVerifierOf(verifier, password string) bool {
+	match := verifierPattern.FindStringSubmatch(verifier)
+	if match == nil {
+		return false
+	}
+	iterationCount, _ := strconv.Atoi(match[1]) // It has at most 7 digits.
+	salt, err := base64.StdEncoding.DecodeString(match[2])
+	return err == nil && computeVerifier(password, salt, iterationCount) == verifier
+}
