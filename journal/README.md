@@ -104,6 +104,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [postgres-receiver](postgres-receiver.md) | Which server does the receiver follow, and how does it notice its loss? |
 | [postgres-connections](postgres-connections.md) | How does a connection to PostgreSQL log in as libpq would? |
 | [postgres-timelines](postgres-timelines.md) (partly replaced) | Which WAL does a restore get after forks, and which server may continue the log? |
+| [postgres-setup](postgres-setup.md) | How is a stock database configured without ever blocking its commits? |
 | [postgres-attach](postgres-attach.md) | What does a receiver inside the log's primary gain? |
 | [postgres-patroni](postgres-patroni.md) | What did failovers under Patroni find? |
 | [postgres-restore](postgres-restore.md) | How does a restore avoid an inherited target, and a standby outlast the log without an unsafe promotion? |

@@ -195,7 +195,7 @@ func (f *setupFlags) readFiles(options *setup.Options) (err error) {
 	return nil
 }
 
-// resolveDatabase refuses to change the settings of a receiver that streams, since a wrong one would block all commits.
+// resolveDatabase refuses to change the settings of a receiver that has streamed, since a wrong one would block all commits.
 func (f *setupFlags) resolveDatabase(command *cobra.Command, adminClient *admin.Client, server dsn.Host) (topology.Database, error) {
 	if err := normalizeDatabase(command, &f.database); err != nil {
 		return f.database, err
@@ -220,9 +220,9 @@ func (f *setupFlags) resolveDatabase(command *cobra.Command, adminClient *admin.
 	if err := database.Validate(); err != nil {
 		return database, withExitStatus(exitUsage, err)
 	}
-	if current != nil && status.Database != nil && status.Database.Attached && !database.IsEqual(current) {
+	if current != nil && status.MinSavedOffset > 0 && !database.IsEqual(current) {
 		return database, withExitStatus(exitRefused, errors.New(hint.AddLogFlag(
-			"the log streams with other settings than the flags give; omit them, or change them with `epochlog postgres attach`", getLogName(command))))
+			"the log is attached with other settings than the flags give; omit them, or change them with `epochlog postgres attach`", getLogName(command))))
 	}
 	return database, nil
 }

@@ -141,7 +141,8 @@ func TestPostgresSetupProtectsAStockDatabaseWithoutBlockingCommits(t *testing.T)
 	// With either change, the next connection of the receiver would fail.
 	f.awaitMissing("pinned", primary, "--log", "orders")
 	require.NoError(t, os.WriteFile(f.getPath("password"), []byte("another"), 0o600))
-	f.expectMissing(0, "password pinned", "setup", primary, append(flags, "--apply")...)
+	_, refused := f.runSetup("setup", primary, append(flags, "--apply")...)
+	require.Equal(t, "whether the password is changed", findCorrection(t, refused, "password").IsAutomatic, false)
 	if result := f.cluster.Run("", "postgres", "setup", "--dsn", primary.dsn, "--log", "orders", "--user", "another", "--apply"); result.Status != 3 {
 		t.Fatalf("postgres setup --apply for another role: %v, expected a refusal", result)
 	}
