@@ -79,6 +79,9 @@ func (i *installation) runShell(script string, environment ...string) {
 }
 
 func TestPostgresSetupProtectsAStockDatabaseWithoutBlockingCommits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs dozens of commands")
+	}
 	t.Parallel()
 	const directory, role, password = "it's a $(directory)", "@Ops.$x-é", `it's "$(µ)"; \ --:`
 	wrapper := filepath.Join(t.TempDir(), "epochlog")

@@ -2,8 +2,11 @@ package postgres
 
 import (
 	"flag"
+	"fmt"
+	"net"
 	"os"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -12,7 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
-var runsWalkthrough = flag.Bool("walkthrough", false, "run the commands of docs/operating/postgres-walkthrough.md, which need the ports 5440 to 5443")
+var runsWalkthrough = flag.Bool("walkthrough", false, "run the commands of docs/operating/postgres-walkthrough.md with a cluster of three sites")
 
 // walkthroughPreamble stops at the first failure, and then ends whatever the page has started.
 const walkthroughPreamble = `set -e
@@ -22,14 +25,21 @@ trap exit TERM
 
 func TestPostgresWalkthroughFindsEveryCommit(t *testing.T) {
 	if !*runsWalkthrough {
-		t.Skip("uses fixed ports: pass -walkthrough to run it")
+		t.Skip("starts 15 processes: pass -walkthrough to run it")
 	}
 	page, err := os.ReadFile("../../docs/operating/postgres-walkthrough.md")
 	require.NoError(t, err)
 	script := walkthroughPreamble
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
-		script += block[1]
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1)
+	for index, block := range blocks {
+		script += fmt.Sprintf("%secho \"block %d has ended, after $SECONDS s\"\n", block[1], index)
 	}
+	var replacements []string
+	for _, pagePort := range []string{"5440", "5441", "5442", "5443"} {
+		_, port, _ := net.SplitHostPort(reserveAddress(t))
+		replacements = append(replacements, pagePort, port)
+	}
+	script = strings.NewReplacer(replacements...).Replace(script)
 	i := newInstallation(t)
 	binary, err := os.ReadFile(clustertest.GetBinary(t))
 	require.NoError(t, err)
@@ -37,6 +47,9 @@ func TestPostgresWalkthroughFindsEveryCommit(t *testing.T) {
 	command := pginstall.Installation{BinaryDirectory: "/bin", Directory: i.directory}.NewCommand("bash", "-c", script)
 	command.Env = append(command.Env, "HOME="+i.directory, "PATH="+i.directory+":"+i.binaryDirectory+":/usr/bin:/bin")
 	shell := startProcess(t, command, syscall.SIGTERM)
+	for index := range blocks {
+		shell.awaitOutput(fmt.Sprintf("block %d has ended", index))
+	}
 	shell.awaitExit()
 	require.Equal(t, "the exit status", shell.command.ProcessState.ExitCode(), 0)
 	results := regexp.MustCompile(`(?m)^port \d+: 0 of \d{2,} commits are missing$`).FindAllString(shell.readLog(), -1)

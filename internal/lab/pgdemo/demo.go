@@ -1,6 +1,6 @@
 // Package pgdemo shows a PostgreSQL database on a local cluster: a reporting
 // replica in a remote site, a standby's replacement, and the loss of the
-// database's host. It runs the commands of docs/operating/postgres-walkthrough.md.
+// database's host. It follows the rehearsal of docs/operating/postgres-walkthrough.md.
 package pgdemo
 
 import (
