@@ -136,3 +136,9 @@ func describeDatabase(database *admin.DatabaseStatus) string {
 	}
 	return fmt.Sprintf("%s on timeline %d, %s, %s ahead, %s", database.Server, database.Timeline, commits, units.FormatBytes(int64(*database.AheadBytes)), receiver)
 }
+
+// describeReportingReplica is the text of a Replica line of `status`.
+func describeReportingReplica(replica admin.ReportingReplica) string {
+	return sanitizeText(fmt.Sprintf("%s at %s has replayed %s, %s and %s behind", replica.Name, replica.Address, replica.ReplayLSN,
+		admin.FormatSeconds(replica.LagSeconds), units.FormatBytes(int64(replica.LagBytes))))
+}

@@ -131,14 +131,24 @@ func writeStatus(output io.Writer, status *admin.Status) {
 		placement := status.Configuration.GetPlacement()
 		summary = slices.Insert(summary, 0, []string{"Log:", fmt.Sprintf("%s (replicas %s, home site %s)", status.Log, placement, placement.HomeSite)})
 	}
-	if status.Writable && status.Bottleneck != nil {
-		summary = append(summary, []string{"Latency:", status.Bottleneck.String()})
+	var latencies []string
+	if status.Bottleneck != nil {
+		latencies = append(latencies, status.Bottleneck.String())
+	}
+	if latency := status.Database.DescribeLatency(); latency != "" {
+		latencies = append(latencies, latency)
+	}
+	if status.Writable && latencies != nil {
+		summary = append(summary, []string{"Latency:", strings.Join(latencies, "; ")})
 	}
 	if status.Archive != nil {
 		summary = append(summary, []string{"Archive:", describeArchive(status.Archive)})
 	}
 	if status.Database != nil {
 		summary = append(summary, []string{"Database:", describeDatabase(status.Database)})
+		for _, replica := range status.Database.Replicas {
+			summary = append(summary, []string{"Replica:", describeReportingReplica(replica)})
+		}
 	}
 	writeTable(output, appendReleaseRow(summary, status))
 

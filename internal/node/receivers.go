@@ -81,6 +81,10 @@ func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, stat
 		}
 		return reply
 	}
+	if status.State == wire.ReceiverFeed {
+		r.feeds.setStatus(conn, newFeedReport(status.Replicas, time.Now()))
+		return new(wire.ReceiverStatus)
+	}
 	return r.receivers.answerReport(ctx, conn, status)
 }
 
@@ -153,7 +157,7 @@ func mergeReports(statuses []wire.ReceiverStatus) *wire.ReceiverStatus {
 // getReceiverRight returns the right that a message of wire.ServiceReceiver needs.
 func getReceiverRight(status *wire.ReceiverStatus) topology.Rights {
 	switch status.State {
-	case wire.ReceiverNodeQuery:
+	case wire.ReceiverNodeQuery, wire.ReceiverFeed:
 		return topology.RightRead
 	case wire.ReceiverQuery:
 		return topology.RightFence
@@ -168,6 +172,7 @@ func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
 	defer func() {
 		if replica != nil {
 			replica.receivers.setStatus(conn, nil)
+			replica.feeds.setStatus(conn, nil)
 		}
 	}()
 	for conn.SetDeadline(time.Now().Add(receiverTimeout)) == nil {
@@ -202,8 +207,11 @@ func (r *Replica) ReportReceiver(ctx context.Context, status wire.ReceiverStatus
 // ForgetReceiver withdraws that receiver's report.
 func (r *Replica) ForgetReceiver() { r.receivers.setStatus(nil, nil) }
 
-// ListReceivers returns the reports of the PostgreSQL receivers that report to the node, or run in it.
-func (r *Replica) ListReceivers() []wire.ReceiverStatus { return r.receivers.listStatuses() }
+// ListReceivers returns the reports of the PostgreSQL receivers that report to the node, or run in it,
+// and one in the state wire.ReceiverFeed if there are reporting replicas.
+func (r *Replica) ListReceivers() []wire.ReceiverStatus {
+	return appendFeeds(r.receivers.listStatuses(), r.feeds.listStatuses())
+}
 
 // SubscribeToLocation returns a channel that is closed once GetLocation or GetConfiguration has a new result.
 func (r *Replica) SubscribeToLocation() <-chan struct{} { return r.locationChanged.Subscribe() }

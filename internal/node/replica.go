@@ -28,6 +28,8 @@ type Replica struct {
 	linkEnd   links.Replica
 	reader    *reads.Service
 	receivers receiverRegistry
+	// feeds holds the reports of `postgres serve`.
+	feeds receiverRegistry
 	// lifetime ends when the replica closes.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc

@@ -95,6 +95,11 @@ func TestEachRequestNeedsItsRight(t *testing.T) {
 	operator.checkClientFrameTypes()
 
 	reader := newUser(t, cluster, pki.RoleReader, "remote-reader")
+	for _, request := range listNativeRequests(ids.DefaultLog) {
+		if request.right != anyRight && request.right != "read" && !reader.isForbidden("main-1", request.service, request.messages) {
+			t.Errorf("a reader may send %+v, which needs the right %s", request.messages[0], request.right)
+		}
+	}
 	for _, process := range []string{"main-1", "witness-1"} {
 		for _, path := range []string{"/v1/history", "/v1/status", "/v1/check", "/v1/configuration", "/v1/process", "/v1/logs", "/metrics"} {
 			_, body := reader.sendRequest(http.MethodGet, process, path)
@@ -160,6 +165,7 @@ func listNativeRequests(log ids.LogID) []nativeRequest {
 		{wire.ServiceRead, "read", []wire.Message{&wire.ReadRequest{Log: log}}},
 		{wire.ServiceReceiver, "append", []wire.Message{&wire.ReceiverStatus{Log: log, State: wire.ReceiverSpare}}},
 		{wire.ServiceReceiver, "read", []wire.Message{&wire.ReceiverStatus{Log: log, State: wire.ReceiverNodeQuery}}},
+		{wire.ServiceReceiver, "read", []wire.Message{&wire.ReceiverStatus{Log: log, State: wire.ReceiverFeed}}},
 		{wire.ServiceReceiver, "fence", []wire.Message{&wire.ReceiverStatus{Log: log, State: wire.ReceiverQuery}}},
 	}
 }

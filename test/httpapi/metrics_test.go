@@ -21,6 +21,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/lab/testenv"
 	"github.com/epochlog/epochlog/internal/portset"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 var updateReference = flag.Bool("update", false, "rewrite the metrics reference in docs/operating/monitoring.md")
@@ -48,6 +49,8 @@ func TestMetrics(t *testing.T) {
 		defer cluster.DeleteLogs("orders")
 		defer cluster.MustRun("", "postgres", "detach", "--log", "orders", "--yes")
 		var reference string
+		reporter := cluster.NewClient().NewReceiverReporter()
+		defer reporter.Close()
 		clustertest.WaitUntil(t, func() error {
 			if !strings.Contains(scrape("main-1"), "postgres") || !strings.Contains(scrape("main-2"), "postgres") {
 				return errors.New("the nodes have not adopted the database")
@@ -59,7 +62,15 @@ func TestMetrics(t *testing.T) {
 			if !strings.Contains(uploader, "epochlog_backup_newest") {
 				return errors.New("the uploader has not reviewed the backups")
 			}
-			reference = formatReference(t, scrape("main-1"), scrape("main-2"), scrape("witness-1"), uploader)
+			feed := wire.ReceiverStatus{State: wire.ReceiverFeed, Replicas: []wire.ReplicaLag{{Name: "reports"}}}
+			if _, err := reporter.ReportReceiver(cluster.NewContext(), feed); err != nil {
+				return err
+			}
+			primary := scrape("main-1")
+			if !strings.Contains(primary, `replica="reports"`) {
+				return errors.New("the primary does not list the reporting replica")
+			}
+			reference = formatReference(t, primary, scrape("main-2"), scrape("witness-1"), uploader)
 			return nil
 		})
 		checkReference(t, reference)

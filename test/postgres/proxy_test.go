@@ -20,6 +20,8 @@ type proxy struct {
 	bytesPerSecond atomic.Int64
 	// connectDelay is the time.Duration by which each connection is delayed.
 	connectDelay atomic.Int64
+	// readDelay is the time.Duration by which the data of each read is delayed, in each direction.
+	readDelay atomic.Int64
 }
 
 func startProxy(t testing.TB, target string) *proxy {
@@ -40,6 +42,9 @@ func startProxy(t testing.TB, target string) *proxy {
 			byteCount, err := from.Read(buffer)
 			if rate := p.bytesPerSecond.Load(); rate > 0 {
 				wait.Sleep(t.Context(), time.Duration(byteCount)*time.Second/time.Duration(rate))
+			}
+			if delay := p.readDelay.Load(); delay > 0 {
+				wait.Sleep(t.Context(), time.Duration(delay))
 			}
 			if !awaitUnblocked() || err != nil {
 				return

@@ -275,7 +275,7 @@ func (a *acceptor) readHello(conn *Conn) error {
 var rolesByService = map[wire.Service][]pki.Role{
 	wire.ServiceControl:     {pki.RoleNode, pki.RoleWitness},
 	wire.ServiceReplication: {pki.RoleNode},
-	wire.ServiceReceiver:    {pki.RoleWriter},
+	wire.ServiceReceiver:    {pki.RoleReader, pki.RoleWriter},
 	wire.ServiceStripe:      {pki.RoleNode},
 	wire.ServiceHistory:     {pki.RoleNode},
 	wire.ServiceClient:      {pki.RoleReader, pki.RoleWriter, pki.RoleAdmin},

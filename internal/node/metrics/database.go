@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"math"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -31,6 +32,47 @@ var databaseGauges = newGaugeGroup(nil, []gauge[*wire.ReceiverStatus]{
 	{"postgres_ahead_bytes", "WAL that the database has flushed and the log has not saved. NaN unless it is attached.",
 		requireReceiver(func(r *wire.ReceiverStatus) float64 { return float64(r.AheadBytes) })},
 })
+
+// latencyGauges take the receiver that is streaming, or nil. Unlike databaseGauges, they exist for each log.
+var latencyGauges = newGaugeGroup([]string{"log"}, []gauge[*wire.ReceiverStatus]{
+	{"postgres_commit_latency_seconds", "Median time for which the database's recent commits have waited for the log, its link included. " +
+		"NaN until it is measured.", requireReceiver(func(r *wire.ReceiverStatus) float64 { return convertMeasured(r.CommitLatency) })},
+	{"postgres_link_round_trip_seconds", "Median round trip between the database and the receiver. NaN until it is measured.",
+		requireReceiver(func(r *wire.ReceiverStatus) float64 { return convertMeasured(r.RoundTrip) })},
+})
+
+var reportingReplicaGauges = newGaugeGroup([]string{"log", "replica", "address"}, []gauge[wire.ReplicaLag]{
+	{"postgres_replica_lag_seconds", "Age of the oldest saved WAL that a replica of `postgres serve` has not replayed.",
+		func(r wire.ReplicaLag) float64 { return r.Lag.Seconds() }},
+	{"postgres_replica_lag_bytes", "Saved WAL that a replica of `postgres serve` has not replayed.",
+		func(r wire.ReplicaLag) float64 { return float64(r.LagBytes) }},
+})
+
+// collectLatencies takes the samples of primaries, and exports at most maxLogSeries databases and wire.MaxReplicaLags replicas.
+func collectLatencies(output chan<- prometheus.Metric, primaries []*replicaSample) {
+	databaseCount, replicaCount := 0, 0
+	for _, sample := range primaries {
+		if !sample.configuration.HasDatabase() {
+			continue
+		}
+		name := sample.configuration.GetName()
+		if databaseCount++; databaseCount <= maxLogSeries {
+			latencyGauges.collect(output, wire.FindReceiver(sample.receivers, wire.ReceiverStreaming), name)
+		}
+		for _, replica := range wire.ListReplicaLags(sample.receivers) {
+			if replicaCount++; replicaCount <= wire.MaxReplicaLags {
+				reportingReplicaGauges.collect(output, replica, name, replica.Name, replica.Address)
+			}
+		}
+	}
+}
+
+func convertMeasured(duration time.Duration) float64 {
+	if duration == 0 {
+		return math.NaN()
+	}
+	return duration.Seconds()
+}
 
 // loginGauges take the receiver that tests its login, or nil.
 var loginGauges = newGaugeGroup(nil, []gauge[*wire.ReceiverStatus]{

@@ -130,6 +130,10 @@ func NewHostCollector[R Replica](host Host[R]) prometheus.Collector {
 		}
 		problems.collect(output, len(names))
 		collectPrimaries(output, primaries, problems)
+		if index := slices.IndexFunc(samples, func(s *replicaSample) bool { return s.configuration.Log == ids.DefaultLog && s.Primary != nil }); index >= 0 {
+			primaries = slices.Insert(primaries, 0, samples[index])
+		}
+		collectLatencies(output, primaries)
 	})
 }
 

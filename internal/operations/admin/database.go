@@ -2,9 +2,11 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -33,6 +35,14 @@ type DatabaseStatus struct {
 	AcceptedExceptions []string `json:"accepted_exceptions,omitempty"`
 	// AheadBytes is the WAL that the database has flushed and the log has not saved.
 	AheadBytes *uint64 `json:"ahead_bytes"`
+	// SavedLSN is the end of the WAL in the log. It is empty unless Attached is true.
+	SavedLSN string `json:"saved_lsn,omitempty"`
+	// CommitSeconds is how long recent commits have waited for the log, and RoundTripSeconds the part of it
+	// on the link between the database and the receiver. Each is nil until it is measured.
+	CommitSeconds    *float64 `json:"commit_seconds"`
+	RoundTripSeconds *float64 `json:"round_trip_seconds"`
+	// Replicas lists the hot standbys that stream from `postgres serve`.
+	Replicas []ReportingReplica `json:"replicas,omitempty"`
 	// SpareCount is the number of receivers that wait for the replication slot.
 	SpareCount int `json:"spare_count"`
 
@@ -40,6 +50,33 @@ type DatabaseStatus struct {
 	failedLogins    []*wire.ReceiverStatus
 	// embedded is the report of the receiver in the log's primary, or nil.
 	embedded *wire.ReceiverStatus
+}
+
+// ReportingReplica is a wire.ReplicaLag.
+type ReportingReplica struct {
+	Name       string  `json:"name"`
+	Address    string  `json:"address"`
+	ReplayLSN  string  `json:"replay_lsn"`
+	LagBytes   uint64  `json:"lag_bytes"`
+	LagSeconds float64 `json:"lag_seconds"`
+}
+
+// DescribeLatency returns the latency of the database's commits, or "" if it is unknown.
+func (d *DatabaseStatus) DescribeLatency() string {
+	if d == nil || d.CommitSeconds == nil || d.RoundTripSeconds == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s for the database's commits, with a round trip of %s on its link",
+		formatLatency(*d.CommitSeconds), formatLatency(*d.RoundTripSeconds))
+}
+
+func formatLSN(lsn uint64) string { return fmt.Sprintf("%X/%X", lsn>>32, uint32(lsn)) }
+
+func convertMeasured(duration time.Duration) *float64 {
+	if duration == 0 {
+		return nil
+	}
+	return new(duration.Seconds())
 }
 
 // describeDatabase returns nil unless the log is for PostgreSQL's WAL.
@@ -52,8 +89,12 @@ func describeDatabase(status *Status, replies replySet) *DatabaseStatus {
 		} else if status.primary != nil && member.Name == status.Primary {
 			// A receiver with the settings of an earlier epoch is about to stop.
 			receivers = slices.DeleteFunc(slices.Clone(process.Receivers), func(receiver wire.ReceiverStatus) bool {
-				return receiver.Database != nil && !receiver.Database.IsEqual(status.Configuration.Database)
+				return receiver.State == wire.ReceiverFeed || receiver.Database != nil && !receiver.Database.IsEqual(status.Configuration.Database)
 			})
+			for _, replica := range wire.ListReplicaLags(process.Receivers) {
+				database.Replicas = append(database.Replicas,
+					ReportingReplica{replica.Name, replica.Address, formatLSN(replica.ReplayLSN), replica.LagBytes, replica.Lag.Seconds()})
+			}
 		} else if standby := wire.FindReceiver(process.Receivers, wire.ReceiverStandby); standby != nil && standby.Problem != "" {
 			database.failedLogins = append(database.failedLogins, standby)
 		}
@@ -75,7 +116,8 @@ func describeDatabase(status *Status, replies replySet) *DatabaseStatus {
 	if streaming := wire.FindReceiver(receivers, wire.ReceiverStreaming); streaming != nil {
 		database.Attached, database.AheadBytes, database.isAsyncAccepted = true, new(streaming.AheadBytes), streaming.IsAsyncAccepted
 		database.Receiver, database.IsEmbedded, database.Server, database.Timeline = streaming.Name, streaming.IsEmbedded, streaming.Server, streaming.Timeline
-		database.UnpinnedReason = streaming.UnpinnedReason
+		database.UnpinnedReason, database.SavedLSN = streaming.UnpinnedReason, formatLSN(streaming.SavedLSN)
+		database.CommitSeconds, database.RoundTripSeconds = convertMeasured(streaming.CommitLatency), convertMeasured(streaming.RoundTrip)
 		database.setSynchronous(streaming)
 	} else if len(receivers) > 0 {
 		first := cmp.Or(wire.FindReceiver(receivers, wire.ReceiverDetached), &receivers[0])

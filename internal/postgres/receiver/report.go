@@ -28,6 +28,7 @@ type reporter struct {
 	keepalive     atomic.Pointer[keepaliveReceipt]
 	// serverLSN is the end of the server's WAL, and savedLSN that of the log's.
 	serverLSN, savedLSN atomic.Uint64
+	latency             latencyMeter
 	// outage's hosts are reported as RefusingHosts, so that a fence waits until the log has stored their exceptions.
 	outage outageChecks
 	// handleRefusal is called if the primary refuses the certificate. A spare or a fenced receiver appends nothing that would show that.
@@ -96,7 +97,9 @@ func (r *reporter) sendReport(ctx context.Context) (hasOtherReceiver bool) {
 	r.mutex.Unlock()
 	status.RefusingHosts = slices.Concat(status.RefusingHosts, r.outage.listHosts())
 	if serverLSN := r.serverLSN.Load(); status.State == wire.ReceiverStreaming {
-		status.AheadBytes = serverLSN - min(serverLSN, r.savedLSN.Load())
+		status.SavedLSN = r.savedLSN.Load()
+		status.AheadBytes = serverLSN - min(serverLSN, status.SavedLSN)
+		status.CommitLatency, status.RoundTrip = r.latency.getLatency()
 	}
 	if keepalive := r.keepalive.Load(); keepalive != nil {
 		status.KeepaliveCheckID = keepalive.checkID

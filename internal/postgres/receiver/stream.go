@@ -116,6 +116,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 		s.minChangeLSN = source.Flushed.LSN
 	}
 	s.nextOffset.Store(uint64(s.Offset))
+	s.reports.latency.reset()
 	var watchers sync.WaitGroup
 	watchers.Go(func() { markers.Run(ctx, pgserver.CheckNamePrefix+r.options.ApplicationName, r.options.Logger) })
 	watchers.Go(func() { s.reportPeriodically(ctx, r.stallTimeout) })
@@ -225,6 +226,8 @@ func (s *stream) handleCopyData(data []byte) error {
 		s.reports.recordKeepalive()
 		if message.ReplyRequested {
 			s.noteReplyRequest(message.ServerWALEnd)
+		} else {
+			s.reports.latency.noteReply(time.Now())
 		}
 		return err
 	default:
@@ -258,13 +261,14 @@ func (s *stream) appendWAL(lsn walformat.LSN, data []byte) error {
 
 // appendRecords needs appendMutex, and a cursor that has already advanced past the records.
 func (s *stream) appendRecords(records ...[]byte) {
-	end, flushLimit := s.Next.LSN, s.appendedLimit
+	end, flushLimit, startedAt := s.Next.LSN, s.appendedLimit, time.Now()
 	s.nextOffset.Store(uint64(s.Offset))
 	s.pendingCount.Add(1)
 	err := s.pipeline.AppendAt(s.Offset-client.Offset(len(records)), func(_ client.Offset, err error) {
 		s.pendingCount.Add(-1)
 		if err == nil {
 			s.reportSaved(end, flushLimit)
+			s.reports.latency.noteAppend(time.Since(startedAt))
 		} else {
 			s.endStream(err)
 		}
@@ -346,6 +350,7 @@ func (s *stream) reportSaved(lsn, flushLimit walformat.LSN) {
 func (s *stream) requestKeepalive() walformat.LSN {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.reports.latency.noteRequest(time.Now())
 	s.sendStatus(true)
 	return s.saved
 }

@@ -63,6 +63,7 @@ func (s *stream) sendWAL(ctx context.Context) error {
 // preferred, or the timeline ends.
 func (s *stream) followNode(ctx context.Context, node string, failures nodeFailures) (hasAnswered bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
+	s.lag.setNode(node)
 	watchDone := make(chan struct{})
 	go func() {
 		defer close(watchDone)
@@ -91,6 +92,9 @@ func (s *stream) sendRecords(ctx context.Context, reader *client.Reader) error {
 		record, err := reader.Next(ctx)
 		if err != nil {
 			return err
+		}
+		if len(s.wal) == 0 {
+			s.appendTime = record.Time
 		}
 		wal, err := s.decoder.Decode(record)
 		s.cursor, s.wal = record.GetCursor(), append(s.wal, wal...)

@@ -4,7 +4,7 @@
 // Each connection is a session, which answers commands from a logview.Snapshot
 // of one node, and streams with a reader of its own. One monitor polls the
 // cluster's status, for the revocations and for the choice of that node.
-// Nothing is stored, and nothing that a replica reports reaches the log.
+// Nothing is stored, and only the lag of each replica is reported to the log's primary.
 package walsender
 
 import (
@@ -53,6 +53,8 @@ type server struct {
 	audit          *audit.Trail
 	sessionSlots   *semaphore.Weighted
 	refusalLimiter rate.Sometimes
+	// streams has each running *stream as a key.
+	streams sync.Map
 }
 
 // Serve accepts replicas until ctx ends, and then returns nil. It fails if the log is unknown or deleted.
@@ -71,6 +73,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { listener.Close() })
 	goroutines.Go(func() { cancel(s.monitor.pollStatus(ctx)) })
+	goroutines.Go(func() { s.reportLags(ctx) })
 	for {
 		socket, err := listener.Accept()
 		switch {
@@ -95,6 +98,7 @@ func (s *server) serveConnection(serverCtx context.Context, socket net.Conn) {
 	context.AfterFunc(ctx, func() { socket.Close() })
 	defer s.Credentials.UntrackPeer(socket)
 	current := &session{server: s, logger: s.Logger.With("peer_address", socket.RemoteAddr().String())}
+	current.peerHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String()) // It is a TCP address.
 	current.setConnection(socket)
 
 	err := current.start(ctx, socket)

@@ -64,6 +64,8 @@ type session struct {
 	backend *pgproto3.Backend
 	// node answered the last command. Asking it again keeps the answers consistent.
 	node string
+	// applicationName and peerHost name the replica in `status`.
+	applicationName, peerHost string
 
 	sendMutex sync.Mutex
 	output    []byte

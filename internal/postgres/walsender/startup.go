@@ -51,7 +51,8 @@ func (s *session) start(ctx context.Context, socket net.Conn) error {
 	if !ok {
 		return newError(stateProtocolViolation, "expected a startup message, received %T with error %v", received, err)
 	}
-	s.logger = s.logger.With("certificate", peer.Name, "application_name", startup.Parameters["application_name"])
+	s.applicationName = startup.Parameters["application_name"]
+	s.logger = s.logger.With("certificate", peer.Name, "application_name", s.applicationName)
 	if err := s.admitPeer(ctx, socket, &peer, startup.Parameters["replication"]); err != nil {
 		if failure, isFound := errors.AsType[*sqlError](err); isFound && failure.state == stateInvalidAuthorization {
 			s.audit.Record(&peer, audit.ActionRefusal, s.Admin.GetLogName(), "reason", failure.message)

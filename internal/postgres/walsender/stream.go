@@ -22,6 +22,7 @@ const (
 	// Types and sizes of a replica's messages.
 	statusByteID, statusBytes     = pglogrepl.StandbyStatusUpdateByteID, 34
 	feedbackByteID, feedbackBytes = 'h', 25
+	statusReplayIndex             = 17
 	feedbackXminIndex             = 9
 )
 
@@ -38,6 +39,9 @@ type stream struct {
 	cursor client.Cursor
 	// wal is decoded and not yet sent, and message is the buffer for sending it.
 	wal, message []byte
+	// appendTime is that of the record with the start of wal.
+	appendTime time.Time
+	lag        lagTracker
 	// walEnd is the end of the saved WAL, as far as the stream knows it.
 	walEnd uint64
 	// sentEnd is the end of the sent WAL.
@@ -70,6 +74,9 @@ func (s *stream) copyBoth(ctx context.Context) error {
 	s.logger.Info("streaming WAL", "lsn", s.start.LSN, "timeline", s.start.Timeline, "node", s.node)
 	s.startTime = time.Now()
 	s.sentEnd.Store(uint64(s.start.LSN))
+	s.lag.noteSent(mark{uint64(s.start.LSN), s.startTime}, s.walEnd) // The replica may not have replayed what an earlier stream has sent.
+	s.streams.Store(s, nil)
+	defer s.streams.Delete(s)
 	sendCtx, stopSending := context.WithCancel(ctx)
 	defer stopSending()
 	sendResult, receiveResult, pings := make(chan error, 1), make(chan error, 1), make(chan struct{}, 1)
@@ -101,10 +108,12 @@ func (s *stream) sendKeepalives(pings <-chan struct{}, sendResult <-chan error) 
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	for {
+		isTick := false
 		select {
 		case err := <-sendResult:
 			return err
 		case <-ticker.C:
+			isTick = true
 		case <-pings:
 		}
 		silence := time.Since(s.startTime) - time.Duration(s.lastReply.Load())
@@ -112,7 +121,7 @@ func (s *stream) sendKeepalives(pings <-chan struct{}, sendResult <-chan error) 
 			return newError(stateProtocolViolation, "the replica sent nothing for %s", replicaTimeout)
 		}
 		requestsReply := byte(0)
-		if silence >= replicaTimeout/2 {
+		if silence >= replicaTimeout/2 || isTick && s.lag.isReplayPending() {
 			requestsReply = 1
 		}
 		keepalive := appendHeader(nil, pglogrepl.PrimaryKeepaliveMessageByteID, s.sentEnd.Load())
@@ -140,6 +149,7 @@ func (s *stream) flushWAL() error {
 	s.walEnd = max(s.walEnd, end)
 	s.message = append(appendHeader(s.message[:0], pglogrepl.XLogDataByteID, end-uint64(len(s.wal)), s.walEnd), s.wal...)
 	s.wal = s.wal[:0]
+	s.lag.noteSent(mark{end, s.appendTime}, s.walEnd)
 	defer s.sentEnd.Store(end)
 	return s.send(&pgproto3.CopyData{Data: s.message})
 }
@@ -156,6 +166,7 @@ func (s *stream) receiveReplies(pings chan<- struct{}) error {
 		case !ok:
 			return newError(stateProtocolViolation, "received %T, expected a status update or the end of the COPY", received)
 		case len(reply.Data) >= statusBytes && reply.Data[0] == statusByteID:
+			s.lag.noteReplayed(binary.BigEndian.Uint64(reply.Data[statusReplayIndex:]))
 			if reply.Data[statusBytes-1] != 0 {
 				wait.Notify(pings)
 			}

@@ -46,6 +46,8 @@ const (
 	ReceiverQuery ReceiverState = "query"
 	// ReceiverNodeQuery is not a receiver's state either. The node answers at once with NodeTime and the fields after it.
 	ReceiverNodeQuery ReceiverState = "node_query"
+	// ReceiverFeed is the state of `postgres serve`, which reports only Replicas. No spare or fence sees it.
+	ReceiverFeed ReceiverState = "feed"
 )
 
 // AsyncException is a setting that lets a COMMIT return before it is saved.
@@ -76,6 +78,14 @@ type ReceiverStatus struct {
 	Timeline uint32 `json:"timeline,omitempty"`
 	// AheadBytes is the WAL that the server has flushed and the log has not saved.
 	AheadBytes uint64 `json:"ahead_bytes,omitempty"`
+	SavedLSN   uint64 `json:"saved_lsn,omitempty"`
+	// CommitLatency is how long recent commits have waited for the log, and RoundTrip the part of it on the link to the server.
+	// Each is 0 until it is measured.
+	CommitLatency time.Duration `json:"commit_latency_ns,omitempty"`
+	RoundTrip     time.Duration `json:"round_trip_ns,omitempty"`
+
+	// Replicas is set in the state ReceiverFeed.
+	Replicas []ReplicaLag `json:"replicas,omitempty"`
 
 	// Exceptions is the result of the last check of the server.
 	Exceptions []AsyncException `json:"exceptions,omitempty"`
