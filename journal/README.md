@@ -105,6 +105,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [postgres-connections](postgres-connections.md) | How does a connection to PostgreSQL log in as libpq would? |
 | [postgres-timelines](postgres-timelines.md) (partly replaced) | Which WAL does a restore get after forks, and which server may continue the log? |
 | [postgres-setup](postgres-setup.md) | How is a stock database configured without ever blocking its commits? |
+| [postgres-latency](postgres-latency.md) | How are the database's commit latency and a reporting replica's lag measured? |
 | [postgres-attach](postgres-attach.md) | What does a receiver inside the log's primary gain? |
 | [postgres-patroni](postgres-patroni.md) | What did failovers under Patroni find? |
 | [postgres-restore](postgres-restore.md) | How does a restore avoid an inherited target, and a standby outlast the log without an unsafe promotion? |
