@@ -63,12 +63,10 @@ func TestMetrics(t *testing.T) {
 				return errors.New("the uploader has not reviewed the backups")
 			}
 			feed := wire.ReceiverStatus{State: wire.ReceiverFeed, Replicas: []wire.ReplicaLag{{Name: "reports"}}}
-			if _, err := reporter.ReportReceiver(cluster.NewContext(), feed); err != nil {
-				return err
-			}
+			_, err := reporter.ReportReceiver(cluster.NewContext(), feed)
 			primary := scrape("main-1")
 			if !strings.Contains(primary, `replica="reports"`) {
-				return errors.New("the primary does not list the reporting replica")
+				return errors.Join(errors.New("the primary does not list the reporting replica"), err)
 			}
 			reference = formatReference(t, primary, scrape("main-2"), scrape("witness-1"), uploader)
 			return nil

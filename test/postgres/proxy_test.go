@@ -40,11 +40,8 @@ func startProxy(t testing.TB, target string) *proxy {
 		defer to.Close()
 		for buffer := make([]byte, 16<<10); ; {
 			byteCount, err := from.Read(buffer)
-			if rate := p.bytesPerSecond.Load(); rate > 0 {
-				wait.Sleep(t.Context(), time.Duration(byteCount)*time.Second/time.Duration(rate))
-			}
-			if delay := p.readDelay.Load(); delay > 0 {
-				wait.Sleep(t.Context(), time.Duration(delay))
+			if delay := p.getDelay(byteCount); delay > 0 {
+				wait.Sleep(t.Context(), delay)
 			}
 			if !awaitUnblocked() || err != nil {
 				return
@@ -73,6 +70,15 @@ func startProxy(t testing.TB, target string) *proxy {
 		}
 	}()
 	return p
+}
+
+// getDelay returns for how long the result of one read is held back.
+func (p *proxy) getDelay(byteCount int) time.Duration {
+	delay := time.Duration(p.readDelay.Load())
+	if rate := p.bytesPerSecond.Load(); rate > 0 {
+		delay += time.Duration(byteCount) * time.Second / time.Duration(rate)
+	}
+	return delay
 }
 
 func (p *proxy) setBlocked(isBlocked bool) { p.isBlocked.Store(isBlocked) }

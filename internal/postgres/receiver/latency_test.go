@@ -16,11 +16,11 @@ func TestLatencyPairsOverlappingRequestsAndFollowsAChange(t *testing.T) {
 	}
 	const interval, roundTrip = 250 * time.Millisecond, 600 * time.Millisecond
 	start := time.Now()
-	for index := range time.Duration(3) {
-		meter.noteRequest(start.Add(index * interval))
+	for index := range 3 {
+		meter.noteRequest(start.Add(time.Duration(index) * interval))
 	}
-	for index := range time.Duration(3) {
-		meter.noteReply(start.Add(index*interval + roundTrip))
+	for index := range 3 {
+		meter.noteReply(start.Add(time.Duration(index)*interval + roundTrip))
 	}
 	expectLatency(0, roundTrip)
 	for _, duration := range []time.Duration{time.Second, time.Millisecond} {
