@@ -7,7 +7,7 @@ The order mattered: `synchronous_standby_names` before the attachment blocks eve
 
 ## Decision
 
-One table in `internal/postgres/setup` has 23 requirements in five stages. A check returns the problem together with its correction, so `doctor`, the printed plan and `--apply` cannot disagree.
+One table in `internal/postgres/setup` has 24 requirements in five stages. A check returns the problem together with its correction, so `doctor`, the printed plan and `--apply` cannot disagree.
 `--apply` inspects again after each correction, and works only on the first stage that has a finding. No rule about the order is written anywhere else, and an interrupted run is simply repeated.
 
 The checks of defaults, subscriptions, standby names and the pin are the receiver's own functions. The last word is the receiver's report, which includes its test `COMMIT`.
@@ -25,6 +25,7 @@ The checks of defaults, subscriptions, standby names and the pin are the receive
 
 - The restart command first repeated `postmaster.opts` as it was, as `pg_ctl restart` does. That file has no escapes, and the shell ran a `$(...)` in the test's directory name. Each argument is now quoted anew.
   `pg_ctl` has the same flaw with `--pgdata`, so the command uses `PGDATA`.
+- The order of the corrections seemed enough. But each reload also applies an operator's earlier edit of `synchronous_standby_names`, so that is checked first.
 - The receiver's kind of connection, `replication=database`, cannot be used: with `wal_level = minimal` the server has no walsender.
 
 ## Limits

@@ -113,6 +113,9 @@ func TestPostgresSetupProtectsAStockDatabaseWithoutBlockingCommits(t *testing.T)
 		}
 		primary.execute(fmt.Sprintf("INSERT INTO commits VALUES (%d)", id))
 	}
+	primary.execute("ALTER SYSTEM SET synchronous_standby_names = epochlog_orders") // The reload of any correction would apply it.
+	expectUnprotected(0, "pending_reload wal_keep_size")
+	primary.execute("ALTER SYSTEM RESET synchronous_standby_names")
 	expectUnprotected(1, "receiver") // No node has the password.
 
 	// Only the log's primary has it, so a failover of the log would block all commits.

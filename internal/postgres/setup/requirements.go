@@ -30,8 +30,8 @@ const (
 type stage int
 
 const (
-	// stageLog keeps a command for the wrong log from changing anything.
-	stageLog stage = iota
+	// stageSafety precedes any change, which would harm with the wrong log or an edit that is not reloaded.
+	stageSafety stage = iota
 	// stageServer lets a receiver log in and stream.
 	stageServer
 	// stageReceiver makes it stream, while commits do not wait for it yet.
@@ -51,7 +51,8 @@ type requirement struct {
 }
 
 var requirements = []requirement{
-	{name: "log", stage: stageLog, check: checkLog},
+	{name: "log", stage: stageSafety, check: checkLog},
+	{name: "pending_reload", stage: stageSafety, isForPrimary: true, check: checkPendingReload},
 	{name: "wal_level", stage: stageServer, check: checkWALLevel},
 	{name: "max_wal_senders", stage: stageServer, check: checkSenderLimit},
 	{name: "max_replication_slots", stage: stageServer, check: checkSlotLimit},
@@ -91,6 +92,17 @@ func checkLog(s *state) *Finding {
 		return nil
 	}
 	return finding
+}
+
+// checkPendingReload keeps the reload of a correction from applying the operator's own edit too early.
+func checkPendingReload(s *state) *Finding {
+	if s.isAttached() || s.isReceiverRequired() || !pgserver.IsStandbyRequired(s.FileStandbyNames, s.options.Database.ApplicationName) {
+		return nil
+	}
+	return &Finding{
+		Problem: fmt.Sprintf("a configuration file sets synchronous_standby_names to '%s', so the next reload blocks all commits", s.FileStandbyNames),
+		Advice:  "Remove that setting until the log is attached.",
+	}
 }
 
 func checkWALLevel(s *state) *Finding {

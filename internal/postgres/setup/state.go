@@ -34,6 +34,7 @@ const stateQuery = `SELECT json_build_object(
 'OtherSenderCount', (SELECT count(*) FROM pg_stat_replication WHERE application_name <> $3 AND state <> 'startup'),
 'IsReceiverCurrent', EXISTS (SELECT FROM pg_stat_replication JOIN pg_replication_slots ON active_pid = pid
 	WHERE slot_name = $2 AND application_name = $3 AND state = 'streaming' AND write_lsn IS NOT NULL),
+'FileStandbyNames', (SELECT setting FROM pg_file_settings WHERE lower(name) = 'synchronous_standby_names' ORDER BY seqno DESC LIMIT 1),
 'CommandLine', pg_read_file('postmaster.opts', 0, 1048576, true),
 'ConfigurationHeader', encode(pg_read_binary_file(current_setting('config_file'), 0, 128, true), 'escape'),
 'PatroniSettings', pg_read_file('patroni.dynamic.json', 0, 1048576, true))`
@@ -58,7 +59,9 @@ type state struct {
 	Rules                       []accessRule
 	SlotCount, OtherSenderCount int
 	// IsReceiverCurrent is true if the walsender of the receiver's slot has sent its backlog, and has had a reply.
-	IsReceiverCurrent                                 bool
+	IsReceiverCurrent bool
+	// FileStandbyNames is the synchronous_standby_names that a reload would apply.
+	FileStandbyNames                                  string
 	CommandLine, ConfigurationHeader, PatroniSettings string
 
 	options Options
