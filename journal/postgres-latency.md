@@ -25,4 +25,5 @@ The primary keeps these reports in a registry of their own, which no spare or fe
 `now() - pg_last_xact_replay_timestamp()` grows while the database is idle. Each stream instead remembers when the WAL that it has sent was appended, and reports the time of the oldest that is not replayed.
 The primary subtracts it from the clock that wrote it. The lag of the node that feeds the stream is a lower bound, since the stream cannot see WAL that this node lacks.
 
-A walreceiver reports its replay only when it flushes, or every `wal_receiver_status_interval`. After a burst, the lag would grow for 10 s. So a keepalive asks for a reply while any sent WAL is unreplayed.
+A wrong guess: a walreceiver seemed to report its replay only when it flushes, or every `wal_receiver_status_interval`, so the first version asked for a reply while any WAL was unreplayed.
+The test passed without that, even with an interval of an hour, because a replica also reports once it has replayed all that it has. The request was removed.

@@ -59,10 +59,8 @@ func TestPostgresStatusShowsTheLinksLatencyAndEachReplicasLag(t *testing.T) {
 
 	f.issueBundle("reader", "serve", "--host", "127.0.0.1")
 	feed := f.startFeed(f.getPath("serve", "context.toml"), "127.0.0.1:0")
-	// Without a request, a replica would never report the end of its replay.
-	const rareReports = "wal_receiver_status_interval=1h"
-	current := feed.startReplica("backup", "current", "cluster_name=current", rareReports)
-	paused := feed.startReplica("backup", "paused", `cluster_name=paused "1"`, rareReports)
+	current := feed.startReplica("backup", "current", "cluster_name=current")
+	paused := feed.startReplica("backup", "paused", `cluster_name=paused "1"`)
 	paused.awaitCondition("count(*) = 1 FROM commits")
 	paused.getWALReceiverID()
 	paused.execute("SELECT pg_wal_replay_pause()")

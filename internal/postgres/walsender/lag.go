@@ -72,13 +72,6 @@ func (t *lagTracker) noteReplayed(lsn uint64) {
 	}
 }
 
-// isReplayPending reports whether to ask for a reply, since a replica reports its replay only when it flushes, or every 10 s.
-func (t *lagTracker) isReplayPending() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.replayLSN != 0 && len(t.marks) > 0
-}
-
 // getLag includes that of the node from which the stream reads.
 func (t *lagTracker) getLag(members []admin.MemberStatus) wire.ReplicaLag {
 	t.mutex.Lock()

@@ -20,7 +20,7 @@ func TestLagOfAPausedReplicaHasBoundedMarksAndIsNeverUnderstated(t *testing.T) {
 	require.Equal(t, "whether the marks are bounded", len(tracker.marks) <= maxMarks, true)
 	require.Equal(t, "the lag", tracker.getLag(nil), wire.ReplicaLag{ReplayLSN: 1, LagBytes: count - 1, PendingSince: getAppendTime(2)})
 	for lsn := uint64(2); lsn < count; lsn++ {
-		if tracker.noteReplayed(lsn); !tracker.isReplayPending() || tracker.getLag(nil).PendingSince.After(getAppendTime(lsn+1)) {
+		if tracker.noteReplayed(lsn); len(tracker.marks) == 0 || tracker.getLag(nil).PendingSince.After(getAppendTime(lsn+1)) {
 			t.Fatalf("after LSN %d, the lag is %+v", lsn, tracker.getLag(nil))
 		}
 	}

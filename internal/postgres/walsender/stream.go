@@ -108,12 +108,10 @@ func (s *stream) sendKeepalives(pings <-chan struct{}, sendResult <-chan error) 
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	for {
-		isTick := false
 		select {
 		case err := <-sendResult:
 			return err
 		case <-ticker.C:
-			isTick = true
 		case <-pings:
 		}
 		silence := time.Since(s.startTime) - time.Duration(s.lastReply.Load())
@@ -121,7 +119,7 @@ func (s *stream) sendKeepalives(pings <-chan struct{}, sendResult <-chan error) 
 			return newError(stateProtocolViolation, "the replica sent nothing for %s", replicaTimeout)
 		}
 		requestsReply := byte(0)
-		if silence >= replicaTimeout/2 || isTick && s.lag.isReplayPending() {
+		if silence >= replicaTimeout/2 {
 			requestsReply = 1
 		}
 		keepalive := appendHeader(nil, pglogrepl.PrimaryKeepaliveMessageByteID, s.sentEnd.Load())
