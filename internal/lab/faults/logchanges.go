@@ -105,25 +105,25 @@ func (e *episode) changeLogs(ctx context.Context) error {
 	return runSteps(
 		func() error {
 			change := e.pickPlacement(moved)
-			return e.checkPauses("place "+moved.name, []*logSession{moved}, func() error {
+			return e.checkPauses(ctx, "place "+moved.name, []*logSession{moved}, func() error {
 				return devcluster.ApplyChange(ctx, moved.admin, change)
 			})
 		},
 		func() error {
 			e.Log("  delete %s, and create it again", deleted.name)
 			deleted.isDeleting.Store(true)
-			return e.checkPauses("create "+deleted.name+" again", nil, func() error { return e.session.recreateLog(ctx, deleted) })
+			return e.checkPauses(ctx, "create "+deleted.name+" again", nil, func() error { return e.session.recreateLog(ctx, deleted) })
 		},
 		func() error {
 			e.Log("  rebalance")
 			rebalance := topology.Change{Kind: topology.KindRebalance}
-			return e.checkPauses("rebalance", e.session.listNamedLogs(), func() error { return e.cluster.ApplyChange(ctx, rebalance) })
+			return e.checkPauses(ctx, "rebalance", e.session.listNamedLogs(), func() error { return e.cluster.ApplyChange(ctx, rebalance) })
 		},
 	)
 }
 
 // checkPauses has the checkers look for a pause or a failover during apply, which may move only the logs in moved.
-func (e *episode) checkPauses(description string, moved []*logSession, apply func() error) error {
+func (e *episode) checkPauses(ctx context.Context, description string, moved []*logSession, apply func() error) error {
 	logs, start := e.session.listLogs(), time.Now()
 	err := apply()
 	interval := history.Interval{Start: start, End: time.Now()}
@@ -134,7 +134,28 @@ func (e *episode) checkPauses(description string, moved []*logSession, apply fun
 			log.checker.RecordOtherLogsChange(description, interval)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return e.redirectHTTPWriters(ctx, moved)
+}
+
+// redirectHTTPWriters returns once no HTTP append goes to a former primary of moved, whose refusal would count against the next change.
+// The writers use the configuration that the admin client knows, which the wait for a move does not update.
+func (e *episode) redirectHTTPWriters(ctx context.Context, moved []*logSession) error {
+	reading, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for _, log := range moved {
+		err := retryUntilSuccess(reading, func() error {
+			committed, err := log.admin.ReadCommittedLog(reading, log.admin.LearnConfiguration(nil))
+			log.admin.LearnConfiguration(committed)
+			return err
+		})
+		if err != nil {
+			return describeFailure("read the configuration of "+log.name, err)
+		}
+	}
+	return e.waitForEarlierAppends(ctx)
 }
 
 // checkNodeHasNoReplica follows the removal of a node. Each log's samples show that its primary holds nothing for a former replica.
