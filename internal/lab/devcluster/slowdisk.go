@@ -23,8 +23,13 @@ func ApplyDiskLimits() error {
 	if os.Getenv(limitsVariable) == "" {
 		return nil
 	}
+	// A goroutine that enters a blocking read while the runtime stops the world can stall the
+	// process for minutes. See journal/bugs/bug-node-stalls-at-its-start.md.
+	if err := unix.SetNonblock(unix.Stdin, true); err != nil {
+		return fmt.Errorf("make stdin nonblocking: %w", err)
+	}
 	volume := &smallVolume{FS: vfs.OS, directory: os.Getenv(limitsVariable)}
-	disk, decoder := &slowDisk{FS: volume, volume: volume}, json.NewDecoder(os.Stdin)
+	disk, decoder := &slowDisk{FS: volume, volume: volume}, json.NewDecoder(os.NewFile(uintptr(unix.Stdin), "stdin"))
 	var limits Limits
 	if err := decoder.Decode(&limits); err != nil {
 		return fmt.Errorf("%s is set, but stdin has no limits: %w", limitsVariable, err)
