@@ -104,7 +104,7 @@ func TestTimeIsNotReleasedWhileItsOnlyHolderIsDown(t *testing.T) {
 	f.requireRead(0, "--since", "1h", "--node", "main-1")
 	f.Must(f.Kill("east-1"))
 	f.awaitFinding("history_unavailable")
-	f.requireResult(3, "a history window may still cover", "read", "--since", "1h", "--node", "main-1", "--timeout", "2s")
+	f.requireRefusedRead(2*time.Second, "a history window may still cover", "--since", "1h", "--node", "main-1")
 }
 
 func TestAbsentStandbyReturnsWithoutAResync(t *testing.T) {
@@ -169,7 +169,7 @@ func TestDamagedObjectIsFoundAndNeverServed(t *testing.T) {
 	path := f.listSegmentFiles()[1]
 	f.damageFile(path)
 
-	result := f.Run("", "read", "--from", "0", "--timeout", "1s")
+	result := f.RunFailingRead(time.Second, "--from", "0")
 	if result.Status == 0 || !strings.Contains(result.Stderr, "damaged") || !strings.HasPrefix(f.formatRecords(0, f.end), result.Stdout) {
 		t.Fatalf("the read gave status %d, %d bytes and %q, expected a prefix and an error", result.Status, len(result.Stdout), result.Stderr)
 	}

@@ -133,6 +133,14 @@ func (f *fixture) requireResult(status int, text string, arguments ...string) {
 	}
 }
 
+// requireRefusedRead expects the exit status of a refusal, and text. timeout is that of RunFailingRead.
+func (f *fixture) requireRefusedRead(timeout time.Duration, text string, flags ...string) {
+	f.t.Helper()
+	if result := f.RunFailingRead(timeout, flags...); result.Status != 3 || !strings.Contains(result.Stderr, text) {
+		f.t.Fatalf("epochlog read %q: expected exit status 3 and the text %q, actual %.2000v", flags, text, result)
+	}
+}
+
 func (f *fixture) runJSON(result any, arguments ...string) {
 	f.t.Helper()
 	require.NoError(f.t, json.Unmarshal([]byte(f.MustRun("", append(arguments, "--json")...)), result))

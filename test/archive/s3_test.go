@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/s3test"
@@ -88,7 +89,7 @@ func TestS3FaultsLeaveNoGap(t *testing.T) {
 	})
 	f.Must(errors.Join(f.Kill("east-1"), f.Start("east-1")))
 	f.requireRead(f.end-1, "--node", "east-1", "--from", strconv.Itoa(f.end-1))
-	f.requireResult(3, "has not reached the archive", "read", "--node", "east-1", "--from", "0", "--timeout", "300ms")
+	f.requireRefusedRead(300*time.Millisecond, "has not reached the archive", "--node", "east-1", "--from", "0")
 	server.SetFault(nil)
 	f.requireRead(0, "--node", "east-1", "--from", "0")
 	f.requireResult(0, "The archive is intact from offset 0", "verify")
@@ -102,7 +103,7 @@ func TestS3FaultsLeaveNoGap(t *testing.T) {
 			server.ServeHTTP(writer, request)
 		}
 	})
-	f.requireResult(3, "in cold storage", "read", "--node", "east-1", "--from", "0", "--timeout", "2s")
+	f.requireRefusedRead(2*time.Second, "in cold storage", "--node", "east-1", "--from", "0")
 	f.awaitFinding("archive_cold")
 	f.appendRecords(windowRecords)
 	f.awaitArchived()

@@ -32,7 +32,7 @@ func TestRemovedNodeIsRefusedUntilItsNameIsAddedAgain(t *testing.T) {
 	if c.AwaitHealthy().FindMember("east-2") != nil {
 		t.Fatal("east-2 is a member again")
 	}
-	if result := c.Run("", "read", "--node", "east-2", "--timeout", "2s"); result.Status == 0 || result.Stdout != "" || !strings.Contains(result.Stderr, "removed") {
+	if result := c.RunFailingRead(2*time.Second, "--node", "east-2"); result.Status == 0 || result.Stdout != "" || !strings.Contains(result.Stderr, "removed") {
 		t.Fatalf("a read of the removed node gave %v, expected a refusal that says so", result)
 	}
 

@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -82,4 +83,17 @@ func (c *Cluster) MustRunWhenReachable(arguments ...string) {
 		}
 		return nil
 	})
+}
+
+// RunFailingRead runs `read` with flags, for a failure that the client retries until its --timeout. That starts at
+// timeout, and is doubled while it passes before any node has answered, since the result then has no cause.
+func (c *Cluster) RunFailingRead(timeout time.Duration, flags ...string) Result {
+	c.t.Helper()
+	for ; ; timeout *= 2 {
+		result := c.Run("", append([]string{"read", "--timeout", timeout.String()}, flags...)...)
+		if result.Stdout != "" || !strings.HasSuffix(result.Stderr, context.DeadlineExceeded.Error()+"\n") || timeout > maxHostStall {
+			return result
+		}
+		c.t.Logf("no node answered the read within %v", timeout)
+	}
 }
