@@ -261,6 +261,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A healthy primary was deposed for a creation that had failed once](bugs/bug-failed-creation-deposes-primary.md)
 - [A store that refused writes hid a deleted object](bugs/bug-failing-writes-hide-deleted-object.md)
 - [A failover of the log voided a fence without `--dsn`](bugs/bug-failover-voids-fence.md)
+- [`faults run` blamed a deletion for an HTTP append to another log's former primary](bugs/bug-fault-run-sends-to-a-former-primary.md)
 - [The fence's own check cleared exceptions, or stored a false one](bugs/bug-fence-clears-exceptions.md)
 - [A fence without `--dsn` compared its host's clock with the server's](bugs/bug-fence-compares-two-clocks.md)
 - [The fence forgot the last commit check with its receiver](bugs/bug-fence-forgets-commit-check.md)
@@ -348,6 +349,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A rolling upgrade could stop an attached database](bugs/bug-mixed-releases-stop-the-database.md)
 - [A first primary that had stored nothing counts as emptied](bugs/bug-new-node-counts-as-emptied.md)
 - [A new site cost each log its spare while another site was down](bugs/bug-new-site-removes-spare.md)
+- [A node of a test cluster stalled at its start](bugs/bug-node-stalls-at-its-start.md)
 - [A name that is not UTF-8 lost its exception with a new receiver](bugs/bug-non-utf8-name-loses-its-exception.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bugs/bug-object-read-error-taken-for-outage.md)
 - [An exception that the receiver had read was not stored](bugs/bug-observed-exception-is-not-stored.md)
@@ -497,6 +499,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The test of slow links failed on a busy machine](bugs/bug-slow-link-test-leaves-its-link.md)
 - [A change of async standbys deposed a primary with a slow disk](bugs/bug-slow-primary-deposed.md)
 - [A read failed because it was slow](bugs/bug-slow-read-is-taken-for-failure.md)
+- [A slow receiver made a fence without a password refuse](bugs/bug-slow-receiver-refuses-the-fence.md)
 - [One slow status reply refused a change](bugs/bug-slow-status-refuses-change.md)
 - [A reader left a node with a slow store after each object](bugs/bug-slow-store-read-restarts.md)
 - [A slow store served no read, whatever its timeout](bugs/bug-slow-store-serves-no-read.md)
@@ -537,7 +540,6 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A tail reader was throttled when only processors were short](bugs/bug-tail-reader-loses-its-credit.md)
 - [`restore-wal` refused targets that PostgreSQL accepts](bugs/bug-target-time-formats.md)
 - [A test took a lagging standby for a failure](bugs/bug-test-took-a-lagging-standby-for-a-failure.md)
-- [`faults run` blamed a deletion for an HTTP append to another log's former primary](bugs/bug-fault-run-sends-to-a-former-primary.md)
 - [Queued ticks made each round of a busy node longer than the last](bugs/bug-ticks-pile-up.md)
 - [A read by time called existing log released](bugs/bug-time-called-released.md)
 - [One wrong read of the journal cut off a log's last flush](bugs/bug-transient-read-of-a-shared-page.md)

@@ -45,6 +45,8 @@ type assessment struct {
 	stored logview.SourceState
 	// isUndecided is true if a receiver's next attempt or the end of a shutdown may supply the proof.
 	isUndecided bool
+	// needsReceiver is true if this process could not check the server, and a running receiver has not yet reported on it.
+	needsReceiver bool
 	// hasEnded is true if the server's timeline has ended in the log.
 	hasEnded bool
 }
@@ -62,8 +64,7 @@ func (a *assessment) isStreaming() bool { return a.State == wire.ReceiverStreami
 // No other reason is reported and not stored.
 func (a *assessment) isBlockedByLag(options Options) bool {
 	checked := wire.ReceiverStatus{Exceptions: a.Exceptions, AcceptedNames: slices.Concat(options.AcceptedNames, a.AcceptedNames)}
-	return a.UnverifiedReason != "" && !a.stored.IsUnverified &&
-		len(checked.ListUnaccepted()) == 0 && !slices.Contains(checked.AcceptedNames, logview.UnverifiedException)
+	return a.UnverifiedReason != "" && !a.stored.IsUnverified && len(checked.ListUnaccepted()) == 0
 }
 
 // assessOldPrimary asks the receivers, the log and if necessary the servers. candidate may be nil.
@@ -72,9 +73,12 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 	defer reporter.Close()
 	var probes map[string]hostProbe
 	var pendingCheckID uint64
-	lagDeadline := time.Now().Add(undecidedTimeout)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		lagDeadline = deadline.Add(-time.Until(deadline) / 2) // The rest is for saving the fence and for the replay.
+	// A running receiver gets half of the time to supply the proof. The rest is for saving the fence and for the replay.
+	receiverDeadline := time.Now().Add(undecidedTimeout)
+	if slices.Contains(options.AcceptedNames, logview.UnverifiedException) {
+		receiverDeadline = time.Time{}
+	} else if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		receiverDeadline = deadline.Add(-time.Until(deadline) / 2)
 	}
 	for startedAt := time.Now(); ; wait.Sleep(ctx, replayPollInterval) {
 		report, err := queryReceivers(ctx, reporter, pendingCheckID)
@@ -93,7 +97,7 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 		hosts, isDetached := successorHosts, !result.isStreaming() || report.CheckID == 0
 		if pendingCheckID = 0; isDetached {
 			hosts = append(slices.Clip(hosts), stored.Host)
-		} else if result.isBlockedByLag(options) && time.Now().Before(lagDeadline) {
+		} else if result.isBlockedByLag(options) && time.Now().Before(receiverDeadline) {
 			pendingCheckID, startedAt = report.CheckID, time.Now() // A new check would wait for later WAL, and so never end under load.
 			continue
 		}
@@ -112,7 +116,9 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 		result.addUncheckedChanges(isDetached && options.DSN != "")
 		isReportMissing := isDetached && len(report.ListedHosts) == 0 && !probe.IsSource && result.UnverifiedReason == ""
 		elapsed := time.Since(startedAt)
-		if elapsed > undecidedTimeout || !result.isUndecided && (!isReportMissing || elapsed > reconnectTimeout) {
+		if result.needsReceiver && time.Now().Before(receiverDeadline) {
+			continue
+		} else if elapsed > undecidedTimeout || !result.isUndecided && (!isReportMissing || elapsed > reconnectTimeout) {
 			return result, nil
 		}
 	}
@@ -229,6 +235,7 @@ func (a *assessment) addDetachedFindings(probe commitcheck.Probe) {
 	case isStopping && !a.hasEnded:
 		a.setUnverified(true, "%s is shutting down, and the log lacks its last checkpoint", host)
 	case probe.Err != nil && !isStopping && !slices.Contains(a.CheckedHosts, host):
+		a.needsReceiver = a.UnverifiedReason == "" && len(a.ListedHosts) > 0
 		a.setUnverified(true, "neither a receiver nor this command could check that the commits of %s wait for the log: %v", host, probe.Err)
 	case a.hasEnded:
 	case a.stored.IsUnverified:

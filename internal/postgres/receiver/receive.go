@@ -192,6 +192,7 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []pgserver.Host)
 			return err
 		}
 		failures.SetRejection(index, hosts[index], err)
+		r.reportCheckedHost(hosts[index], err)
 	}
 }
 

@@ -2,11 +2,13 @@ package receiver
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 	"github.com/epochlog/epochlog/internal/postgres/lineage"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // listRefusingHosts returns the hosts that may be running as a primary, and answer without allowing a check, or lack the WAL that
@@ -31,6 +33,19 @@ func listCheckedHosts(e pgserver.HostErrors, hosts []pgserver.Host) (checked []s
 		}
 	}
 	return checked
+}
+
+// reportCheckedHost reports host ahead of the other hosts' results, so that a fence need not wait for the timeout of a silent one.
+// A host that also counts as refusing must be reported as both at once.
+func (r *receiver) reportCheckedHost(host pgserver.Host, rejection error) {
+	if refusing, _ := listRefusingHosts(pgserver.HostErrors{rejection}, []pgserver.Host{host}); len(refusing) > 0 || !isChecked(rejection) {
+		return
+	}
+	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
+		if hostID := pgserver.IdentifyHost(host); !slices.Contains(status.CheckedHosts, hostID) {
+			status.CheckedHosts = append(slices.Clip(status.CheckedHosts), hostID)
+		}
+	})
 }
 
 func isChecked(err error) bool {
