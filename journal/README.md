@@ -495,7 +495,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A skipped process blocked the rotation of the authority](bugs/bug-skipped-process-blocks-rotation.md)
 - [A retirement never ended if the spare's flushes were slow](bugs/bug-slow-candidate-blocks-retirement.md)
 - [A cluster that was short of CPU never appointed a primary](bugs/bug-slow-cluster-appoints-no-primary.md)
-- [Slow flushes shrank a primary's window (partly open)](bugs/bug-slow-flushes-shrink-the-window.md)
+- [Slow flushes shrank a primary's window](bugs/bug-slow-flushes-shrink-the-window.md)
 - [The test of slow links failed on a busy machine](bugs/bug-slow-link-test-leaves-its-link.md)
 - [A change of async standbys deposed a primary with a slow disk](bugs/bug-slow-primary-deposed.md)
 - [A read failed because it was slow](bugs/bug-slow-read-is-taken-for-failure.md)

@@ -67,7 +67,17 @@ The normal path gains a few comparisons for each append, and one exponential for
 
 A model tester restored the tests' first bounds: 1 MB/s, 2 s for a light append also during a change, and no swap. Some seeds miss the 2 s, also at 1.5 MB/s, and at 1 MB/s a few swap a standby, wait 4.6 s or save 85%. Those are marked.
 A sudden drop of capacity is marked too. Stopping at the age of the oldest unsaved append would not cure it: the age must allow for slow flushes, and ten times that is still 4.5 s.
-[Slow flushes](bugs/bug-slow-flushes-shrink-the-window.md) were a regression.
+[Slow flushes](bugs/bug-slow-flushes-shrink-the-window.md) were a regression, which a measurement of each host's flushes has cured.
 
 On real processes with disks of 3 MB/s, it recorded HTTP appends with and without a producer, and `append` of this build and of 14876c23, through two switchovers and a failover.
 No refused append was stored, and no saved one was lost, repeated or reordered.
+
+## A second reading of the marks
+
+A model reviewer found that the marks excused more than their entries: 5 s for 4.3 s, 7 s for 4.6 s, 70% for 76%, any number of epochs, and a wait in another log.
+An excused wait over 4 s, or a low rate, also ended its scenario before the remaining checks, and the test of a sudden drop had lost its check of the recovery. No mark ends a scenario now.
+
+In 30 seeds, a light append took over 2 s in 11 of 300 runs with slow disks, at worst 3.3 s, and in 50 of 240 with a slow network, at worst 4.8 s. The marks allow 4.3 and 6 s.
+
+One cause was traced. The simulated writer's connection is reset when it is silent, and a retry waits until the log's whole end is saved, even if its own records are saved already.
+With resets more frequent than commits, one append waited 6.8 s. Answering such a retry at once would reorder a producer's results, and was not tried.

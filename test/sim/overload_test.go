@@ -17,6 +17,12 @@ const (
 	maxLightWait = 2 * time.Second
 
 	slowOverloadIssue = "Overload of very slow disks or links can delay a light writer by over 2 s"
+	slowNetworkIssue  = "Overload of a very slow network can make writes flap"
+	// A result beyond these is not covered by those issues.
+	maxSlowOverloadWait   = 4300 * time.Millisecond
+	maxSlowNetworkWait    = 6 * time.Second
+	minSlowNetworkPercent = 76
+	maxNeedlessEpochs     = 3
 )
 
 func configureOverload(p *parameters) {
@@ -41,21 +47,6 @@ var capacityLimits = map[string]func(*scenario, int){
 	"network": func(c *scenario, capacity int) { // Each record goes to two synchronous standbys.
 		applyToEach(c.listHosts(kindNode), func(h *host) { h.egress.bytesPerSecond = 2 * capacity })
 	},
-}
-
-// runOverloadScenario allows a wait of under 5 s. The flapping of a slow network allows 7 s, and 70 to 90% of the capacity.
-func runOverloadScenario(t *testing.T, limitName string, script func(*scenario)) {
-	t.Helper()
-	issue, pattern := slowOverloadIssue, `took 4\.\d+s,`
-	if limitName == "network" {
-		issue, pattern = "Overload of a very slow network can make writes flap", `took [4-6]\.\d+s,|: [78]\d{5} bytes a second`
-	}
-	runFilteredScenario(t, configureOverload, script, func(failure *violation) *violation {
-		if failure != nil {
-			knownbug.AllowFailure(t, issue, pattern, failure)
-		}
-		return nil
-	})
 }
 
 // heavyLoad is a set of writers that offer a fixed rate, as far as their buffers take it.
@@ -94,43 +85,60 @@ func (c *scenario) finishHeavyLoad(load *heavyLoad) {
 	c.waitFor("the overload has ended", func() bool { return !c.getPrimaryStatus().IsOverloaded })
 }
 
-// requireLightWriterIsServed covers the calls of the log's first writer since a time.
-func (c *scenario) requireLightWriterIsServed(t *testing.T, since time.Duration) {
-	knownbug.AllowFailure(t, slowOverloadIssue, "a light append", c.checkLightWaits(since, maxLightWait))
-	err := c.checkLightWaits(since, 2*maxLightWait)
-	c.require(err == nil, "%v", err)
-}
-
-// checkLightWaits returns an error for the first call that took longer than maxWait. A failed call is a violation.
-func (c *scenario) checkLightWaits(since, maxWait time.Duration) (err error) {
+// measureWorstLightWait covers the calls of the log's first writer since a time. A failed call is a violation.
+func (c *scenario) measureWorstLightWait(since time.Duration) (worst time.Duration) {
 	for _, made := range c.calls {
 		if made.producer != c.writers[0].producer || made.submittedAt < since {
 			continue
 		}
+		c.require(made.err == nil, "a light append of %v ended with %v", made.submittedAt, made.err)
 		wait := c.now - made.submittedAt
 		if made.isComplete {
 			wait = made.completedAt - made.submittedAt
 		}
-		c.require(made.err == nil, "a light append of %v ended with %v", made.submittedAt, made.err)
-		if err == nil && wait > maxWait {
-			err = fmt.Errorf("a light append of %v took %v, expected at most %v", made.submittedAt, wait, maxWait)
-		}
+		worst = max(worst, wait)
 	}
-	return err
+	return worst
+}
+
+// checkLightWaits returns an error for a wait over maxLightWait. One over maxKnownWait is a violation.
+func (c *scenario) checkLightWaits(since, maxKnownWait time.Duration) error {
+	worst := c.measureWorstLightWait(since)
+	c.require(worst <= maxKnownWait, "a light append took %v, expected at most %v even with the known issue", worst, maxKnownWait)
+	if worst > maxLightWait {
+		return fmt.Errorf("a light append took %v, expected at most %v", worst, maxLightWait)
+	}
+	return nil
+}
+
+func (c *scenario) requireLightWriterIsServed(t *testing.T, limitName string, since time.Duration) {
+	t.Helper()
+	issue, maxKnownWait := slowOverloadIssue, maxSlowOverloadWait
+	if limitName == "network" {
+		issue, maxKnownWait = slowNetworkIssue, maxSlowNetworkWait
+	}
+	knownbug.AllowFailure(t, issue, "a light append took", c.checkLightWaits(since, maxKnownWait))
+}
+
+func (c *scenario) measureSavedRate(duration time.Duration) (bytesPerSecond float64) {
+	since := c.now
+	c.runFor(duration)
+	return float64(c.measureSavedBytes(since)) / duration.Seconds()
 }
 
 func (c *scenario) requireSavedRate(duration time.Duration, minBytesPerSecond float64) {
-	err := c.checkSavedRate(duration, minBytesPerSecond)
-	c.require(err == nil, "%v", err)
+	rate := c.measureSavedRate(duration)
+	c.require(rate >= minBytesPerSecond, "%.0f bytes a second were saved, expected at least %.0f", rate, minBytesPerSecond)
 }
 
-func (c *scenario) checkSavedRate(duration time.Duration, minBytesPerSecond float64) error {
-	since := c.now
-	c.runFor(duration)
-	if rate := float64(c.measureSavedBytes(since)) / duration.Seconds(); rate < minBytesPerSecond {
-		return fmt.Errorf("%.0f bytes a second were saved, expected at least %.0f", rate, minBytesPerSecond)
+// requireCapacityIsUsed expects 90% of overloadCapacity.
+func (c *scenario) requireCapacityIsUsed(t *testing.T, limitName string, duration time.Duration) {
+	t.Helper()
+	if percent := 100 * c.measureSavedRate(duration) / overloadCapacity; percent < 90 {
+		err := fmt.Errorf("%.0f%% of the capacity was saved, expected at least 90%%", percent)
+		c.require(limitName == "network" && percent >= minSlowNetworkPercent, "%v", err)
+		knownbug.AllowFailure(t, slowNetworkIssue, "of the capacity", err)
 	}
-	return nil
 }
 
 func TestOverloadedLogSavesItsCapacityAndServesALightWriter(t *testing.T) {
@@ -138,19 +146,21 @@ func TestOverloadedLogSavesItsCapacityAndServesALightWriter(t *testing.T) {
 	for limitName, limit := range capacityLimits {
 		for loadName, offered := range loads {
 			t.Run(limitName+"/"+loadName, func(t *testing.T) {
-				runOverloadScenario(t, limitName, func(c *scenario) {
+				runScenario(t, configureOverload, func(c *scenario) {
 					limit(c, overloadCapacity)
 					since, term, epoch := c.now, c.getNewest().Term, c.getNewest().Epoch
 					load := c.startHeavyLoad(offered.writerCount, offered.factor*overloadCapacity)
 					c.runFor(5 * time.Second)
-					c.requireSavedRate(15*time.Second, 0.9*overloadCapacity)
-					c.requireLightWriterIsServed(t, since)
+					c.requireCapacityIsUsed(t, limitName, 15*time.Second)
+					c.requireLightWriterIsServed(t, limitName, since)
 					c.require(c.getPrimaryStatus().IsOverloaded, "the status does not say that the log is overloaded")
 					c.require(c.counts["append result: overloaded"] > 0, "no append was refused")
 					c.requireCount("append result: unavailable", 0)
 					c.requireTerm(term)
-					if c.getNewest().Epoch != epoch {
-						knownbug.AllowFailure(t, slowOverloadIssue, "epochs", fmt.Errorf("the overload caused %d epochs", c.getNewest().Epoch-epoch))
+					if epochCount := c.getNewest().Epoch - epoch; epochCount > 0 {
+						err := fmt.Errorf("the overload caused %d epochs", epochCount)
+						c.require(epochCount <= maxNeedlessEpochs, "%v", err)
+						knownbug.AllowFailure(t, slowOverloadIssue, "epochs", err)
 					}
 					c.finishHeavyLoad(load)
 				})
@@ -167,7 +177,7 @@ func TestOverloadedLogIsNamedAndStopsNoOther(t *testing.T) {
 		load := lab.startHeavyLoad(4, 5*overloadCapacity)
 		c.runFor(5 * time.Second)
 		lab.requireSavedRate(10*time.Second, 0.9*overloadCapacity)
-		c.requireLightWriterIsServed(t, since)
+		c.requireLightWriterIsServed(t, "all disks", since)
 		c.require(lab.getPrimaryStatus().IsOverloaded && !c.getPrimaryStatus().IsOverloaded, "the status names the wrong log")
 		lab.finishHeavyLoad(load)
 	})
@@ -205,12 +215,11 @@ func TestChangesCompleteUnderOverload(t *testing.T) {
 	for _, limitName := range []string{"all disks", "network"} {
 		for changeName, startChange := range changes {
 			t.Run(limitName+"/"+changeName, func(t *testing.T) {
-				runOverloadScenario(t, limitName, func(c *scenario) {
+				runScenario(t, configureOverload, func(c *scenario) {
 					capacityLimits[limitName](c, overloadCapacity)
 					since := c.now
 					load := c.startHeavyLoad(4, 5*overloadCapacity)
 					c.runFor(8 * time.Second)
-					c.requireLightWriterIsServed(t, since)
 					isComplete := startChange(c)
 					c.waitUntil(checkScenario, time.Minute, 10*time.Millisecond, func() string {
 						if isComplete() {
@@ -219,7 +228,7 @@ func TestChangesCompleteUnderOverload(t *testing.T) {
 						return "the change is not complete"
 					})
 					c.runFor(2 * time.Second)
-					c.requireLightWriterIsServed(t, since)
+					c.requireLightWriterIsServed(t, limitName, since)
 					c.finishHeavyLoad(load)
 				})
 			})
@@ -257,33 +266,47 @@ func TestLightWriterIsServedAfterASuddenDropOfCapacity(t *testing.T) {
 		c.runFor(2 * time.Second)
 		since := c.now
 		capacityLimits["all disks"](c, overloadCapacity)
-		c.runFor(4 * time.Second)
-		knownbug.ExpectFailure(t, "A sudden drop of capacity delays every writer of a busy log", "a light append", c.checkLightWaits(since, maxLightWait))
+		c.runFor(12 * time.Second)
+		knownbug.ExpectFailure(t, "A sudden drop of capacity delays every writer of a busy log", "a light append took", c.checkLightWaits(since, 11*time.Second))
+		since = c.now
+		c.requireCapacityIsUsed(t, "all disks", 6*time.Second)
+		c.requireLightWriterIsServed(t, "all disks", since)
 		c.finishHeavyLoad(load)
 	})
 }
 
-// The disks have no limit of bandwidth, so the log could save all that is offered.
+// The disks have no limit of bandwidth, so the logs can save all that is offered.
 func TestLogKeepsItsRateWithVerySlowFlushes(t *testing.T) {
-	const bytesPerSecond, issue = 2_000_000, "Flushes of 300 ms or more are taken for overload"
-	for flushLatency, mustRecover := range map[time.Duration]bool{300 * time.Millisecond: true, 600 * time.Millisecond: false} {
-		t.Run(flushLatency.String(), func(t *testing.T) {
+	const bytesPerSecond = 2_000_000
+	cases := map[string]struct {
+		flushLatency, loadLeadTime   time.Duration
+		logCount, firstSlowNodeIndex int
+	}{
+		"300 ms under load":         {flushLatency: 300 * time.Millisecond, loadLeadTime: time.Second, logCount: 1},
+		"600 ms under load":         {flushLatency: 600 * time.Millisecond, loadLeadTime: time.Second, logCount: 1},
+		"400 ms before the load":    {flushLatency: 400 * time.Millisecond, logCount: 1},
+		"400 ms only on standbys":   {flushLatency: 400 * time.Millisecond, loadLeadTime: time.Second, logCount: 1, firstSlowNodeIndex: 1},
+		"400 ms shared by two logs": {flushLatency: 400 * time.Millisecond, loadLeadTime: time.Second, logCount: 2},
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
 			runScenario(t, configureSlowFlushes, func(c *scenario) {
-				load := c.startHeavyLoad(4, bytesPerSecond)
-				c.runFor(time.Second)
-				applyToEach(c.listHosts(kindNode), func(h *host) { h.disk.extraSyncLatency = flushLatency })
-				checkRate := func() error { return c.checkSavedRate(4*time.Second, 0.85*bytesPerSecond) }
-				err := checkRate()
-				if mustRecover {
-					knownbug.AllowFailure(t, issue, "were saved", err)
-					for deadline := c.now + 30*time.Second; err != nil; err = checkRate() {
-						c.require(c.now < deadline, "the rate has not recovered: %v", err)
-					}
-				} else {
-					knownbug.ExpectFailure(t, issue, "were saved", checkRate())
+				logs, loads := []*scenario{c}, []*heavyLoad{}
+				for len(logs) < test.logCount {
+					logs = append(logs, c.startNamedLog(fmt.Sprint("log", len(logs)), "all"))
 				}
+				for _, log := range logs {
+					loads = append(loads, log.startHeavyLoad(4, bytesPerSecond/test.logCount))
+				}
+				c.runFor(test.loadLeadTime)
+				applyToEach(c.listHosts(kindNode)[test.firstSlowNodeIndex:], func(h *host) { h.disk.extraSyncLatency = test.flushLatency })
+				c.runFor(4 * time.Second)
+				c.requireSavedRate(8*time.Second, 0.85*bytesPerSecond/float64(test.logCount))
+				c.requireCount("append result: overloaded", 0)
 				applyToEach(c.listHosts(kindNode), func(h *host) { h.disk.extraSyncLatency = 0 })
-				c.finishHeavyLoad(load)
+				for index, log := range logs {
+					log.finishHeavyLoad(loads[index])
+				}
 			})
 		})
 	}

@@ -8,7 +8,7 @@ import (
 const (
 	// minWindowBytes is the unsaved bytes below which an append of any size passes.
 	minWindowBytes = 128 << 10
-	// initialWindowBytes is the most by which a window exceeds the bytes of the last second, since a short burst can pass faster.
+	// initialWindowBytes is the most by which a window exceeds the bytes of the last second, or of three slow flushes, since a short burst can pass faster.
 	initialWindowBytes = 512 << 10
 	// The target latency is fixedLatencyFactor times the part of a commit that no smaller window shortens, and at least minTargetLatency.
 	fixedLatencyFactor = 2
@@ -36,6 +36,8 @@ type Window struct {
 	// progressAt is when an append was last saved, or sequenced with none ahead of it.
 	progressAt time.Time
 	fixed      fixedLatency
+	// isBoundByFlushes describes the last commit.
+	isBoundByFlushes bool
 }
 
 // Ticket describes a sequenced append. The zero value stands for none.
@@ -64,6 +66,9 @@ func (w *Window) IsBusy() bool { return w.getUnsavedBytes() >= minWindowBytes }
 // IsBoundByBytes reports whether any of the last commits of few bytes was fast.
 func (w *Window) IsBoundByBytes() bool { return w.fixed.slowSmallCount < maxSlowSmallCount }
 
+// IsBoundByFlushes reports whether two slow flushes explain the last commit's latency. The window then grows, so waiting for it is no overload.
+func (w *Window) IsBoundByFlushes() bool { return w.isBoundByFlushes }
+
 func (w *Window) getUnsavedBytes() int64 { return w.sequencedBytes - w.savedBytes }
 
 // GetLimit returns the size of the window.
@@ -87,8 +92,10 @@ func (w *Window) Add(now time.Time, byteCount int) Ticket {
 	return Ticket{startedAt: w.progressAt, sequencedAt: now, endBytes: w.sequencedBytes, aheadBytes: aheadBytes, byteCount: int64(byteCount)}
 }
 
-// RecordSaved says that the append of last is saved, and so all earlier ones. maxTargetLatency bounds the target.
-func (w *Window) RecordSaved(now time.Time, last Ticket, maxTargetLatency time.Duration) {
+// RecordSaved says that the append of last is saved, and so all earlier ones. maxTargetLatency bounds a target that rests on
+// the log's own commits. fixedFlushTime is the highest result of GetFixedFlushTime among the nodes that they wait for.
+func (w *Window) RecordSaved(now time.Time, last Ticket, maxTargetLatency, fixedFlushTime time.Duration) {
+	flushTarget := slowFlushFactor * fixedFlushTime
 	w.recentBytes = w.recentBytes*math.Exp(-max(0, now.Sub(w.sampledAt).Seconds())) + float64(last.endBytes-w.savedBytes)
 	w.savedBytes, w.sampledAt, w.progressAt = last.endBytes, now, now
 	if w.savedBytes >= w.excessEndBytes {
@@ -97,13 +104,18 @@ func (w *Window) RecordSaved(now time.Time, last Ticket, maxTargetLatency time.D
 	latency := max(now.Sub(last.sequencedAt), time.Microsecond)
 	bytesPerSecond := float64(last.aheadBytes+last.byteCount) / max(now.Sub(last.startedAt), latency).Seconds()
 	w.fixed.observe(&last, latency, bytesPerSecond)
-	target := min(w.fixed.getTarget(), maxTargetLatency)
+	target := max(min(w.fixed.getTarget(), maxTargetLatency), flushTarget)
+	w.isBoundByFlushes = 2*latency <= 5*fixedFlushTime
 	limit := bytesPerSecond * target.Seconds()
 	// The writers may have offered less than the log can save, or flushes may have become slow, which a smaller window would not cure.
 	if latency <= max(target, toleratedLatency) {
 		limit = max(limit, float64(w.GetLimit()))
 	}
-	w.limitBytes = int64(max(min(limit, initialWindowBytes+w.recentBytes), minWindowBytes))
+	if w.isBoundByFlushes {
+		// A window of one request would otherwise never get room for a second.
+		limit = max(limit, float64(last.aheadBytes+last.byteCount+max(last.byteCount, initialWindowBytes)))
+	}
+	w.limitBytes = int64(max(min(limit, initialWindowBytes+w.recentBytes*max(1, flushTarget.Seconds())), minWindowBytes))
 }
 
 // fixedLatency estimates the latency of a commit without its bytes. A target below it would shrink the window to nothing.

@@ -26,6 +26,6 @@ func TestLogThatKeepsUpDoesNotPause(t *testing.T) {
 	yield.Review(startTime, &window, true, false)
 	for now := startTime; now.Before(startTime.Add(time.Minute)); now = now.Add(10 * time.Millisecond) {
 		require.Equal(t, "whether an append is admitted", yield.Admit(now, &window, largeBytes, false), true)
-		window.RecordSaved(now.Add(time.Millisecond), window.Add(now, largeBytes), MaxWait)
+		window.RecordSaved(now.Add(time.Millisecond), window.Add(now, largeBytes), MaxWait, 0)
 	}
 }

@@ -36,6 +36,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/admission"
 	"github.com/epochlog/epochlog/internal/node/archiver"
 	"github.com/epochlog/epochlog/internal/node/authority"
 	"github.com/epochlog/epochlog/internal/node/quiescence"
@@ -135,7 +136,7 @@ func NewCore(options Options, logs []StoredLog, now time.Time) *Core {
 	c.options.Replica.HostStartedAt, c.options.Replica.ArchiveSchedule = now, &archiver.Schedule{AuditSpacing: options.AuditSpacing}
 	c.options.Replica.Versions = cmp.Or(options.Replica.Versions, version.GetSupported())
 	c.monitor = quiescence.NewMonitor(now, c.activateReplica)
-	c.options.Replica.Monitor = c.monitor
+	c.options.Replica.Monitor, c.options.Replica.FlushMeter = c.monitor, new(admission.FlushMeter)
 	c.options.Replica.CountContacts = func(now time.Time) int { return c.witnesses.CountContacts(now) }
 	c.finishOpening(now, c.addSlot(ids.DefaultLog), logs[0])
 	c.defaultReplica = c.ready.Opened[0]

@@ -72,7 +72,7 @@ func (p *primary) reviewQueue(now time.Time) {
 	isThrottled := !p.queue.IsEmpty() && !p.limiter.hasAllowance(now)
 	if isThrottled {
 		p.limiter.throttledAt = now
-	} else {
+	} else if !p.window.IsBoundByFlushes() {
 		p.overload.ObserveWait(now, p.queue.MeasureWait(now))
 	}
 	p.reviewNetwork(now)
@@ -153,8 +153,12 @@ func (p *primary) deferQueued() {
 
 // recordSaved takes the newest of the appends that have just been saved.
 func (p *primary) recordSaved(now time.Time, last admission.Ticket) {
+	fixedFlushTime := p.node.flushMeter.GetFixedFlushTime()
+	for _, entry := range p.waitSet {
+		fixedFlushTime = max(fixedFlushTime, entry.standby.ack.FixedFlushTime)
+	}
 	// An operator who has raised sync_timeout expects slow commits.
-	p.window.RecordSaved(now, last, max(admission.MaxWait*9/10, p.node.getPolicy().SyncTimeout*3/2))
+	p.window.RecordSaved(now, last, max(admission.MaxWait*9/10, p.node.getPolicy().SyncTimeout*3/2), fixedFlushTime)
 }
 
 // isBulk reports whether the log is overloaded by its bytes, and not by slow flushes. The journal would then halve a disk's capacity.

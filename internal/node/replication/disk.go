@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/admission"
 	"github.com/epochlog/epochlog/internal/node/history"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -95,6 +96,8 @@ type DiskRequest struct {
 	// Err is the result of Execute.
 	Err error
 
+	// ticket is zero unless the request writes log.
+	ticket admission.WriteTicket
 	// run must not use the replica. complete is an event of the replica.
 	run      func(*Disk) error
 	complete func(now time.Time, err error)
@@ -111,6 +114,11 @@ func (r *DiskRequest) Execute(disk *Disk) {
 
 // HandleDiskCompletion reports that request was executed.
 func (n *Node) HandleDiskCompletion(now time.Time, request *DiskRequest) {
+	var lateBytes int64
+	if request.Kind == DiskFlush && !n.halted {
+		lateBytes = measureDistance(n.disk.writtenEnd, n.log.GetState().Durable.Position)
+	}
+	n.flushMeter.FinishWrite(now, request.ticket, lateBytes)
 	if n.disk.requestCount--; n.halted {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/admission"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -99,6 +100,11 @@ func (n *Node) startWrite(now time.Time, request *DiskRequest) {
 func (n *Node) startSegmentWrite(now time.Time, request *DiskRequest, write func(*wal.Log, wal.Throttle) error) {
 	d, complete := &n.disk, request.complete
 	request.MayYield, d.writtenEnd = !n.IsAwaited(), n.log.GetState().End.Position
+	kind := admission.WriteInBackground
+	if request.IsUrgent {
+		kind = admission.WriteToSegments
+	}
+	request.ticket = n.flushMeter.StartWrite(now, kind, request.ByteCount)
 	request.run = func(disk *Disk) error { return write(disk.Log, request.Throttle) }
 	request.complete = func(now time.Time, err error) {
 		if duration := now.Sub(d.writeStartedAt); request.YieldTime > duration/2 {
@@ -158,6 +164,7 @@ func (n *Node) startJournalWrite(now time.Time, byteCount int64) (isStarted bool
 		saved = durable
 	}
 	d.journal = DiskRequest{Kind: DiskJournal, IsUrgent: n.IsAwaited(), ByteCount: byteCount, Journal: write}
+	d.journal.ticket = n.flushMeter.StartWrite(now, admission.WriteToJournal, byteCount)
 	d.flushStartedAt, d.journaledAt, d.journaledSaved = now, now, saved
 	n.startDiskRequest(&d.journal)
 	return true

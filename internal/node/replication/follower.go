@@ -194,6 +194,7 @@ func (f *follower) makeAck(now time.Time) wire.Ack {
 
 		EchoDelay:       now.Sub(f.echoedAt),
 		FlushTime:       node.getFlushTime(now),
+		FixedFlushTime:  node.flushMeter.GetFixedFlushTime(),
 		ArrivingBytes:   f.arrivingBytes,
 		RelayAssignment: f.assignment,
 		IsYieldingDisk:  now.Before(node.disk.yieldingUntil),

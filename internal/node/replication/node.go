@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/admission"
 	"github.com/epochlog/epochlog/internal/node/archiver"
 	"github.com/epochlog/epochlog/internal/node/authority"
 	"github.com/epochlog/epochlog/internal/node/backfill"
@@ -55,6 +56,8 @@ type Options struct {
 	IsHostCrowded func() bool
 	// ArchiveSchedule is shared by the replicas of a host. It may be nil.
 	ArchiveSchedule *archiver.Schedule
+	// FlushMeter is shared by the replicas of a host. It may be nil.
+	FlushMeter *admission.FlushMeter
 	// Monitor is shared by the replicas of a host, and its stamps count from HostStartedAt. Without one, no link becomes quiescent.
 	Monitor *quiescence.Monitor
 	// HostStartedAt, if set, gives the time slots of all logs the same phase.
@@ -110,6 +113,7 @@ type Node struct {
 	disk     diskState
 	backfill backfillState
 
+	flushMeter   *admission.FlushMeter
 	verification verificationState
 	quiescenceState
 	// ready is the output of the events since TakeReady, which also visits wokenLinks.
@@ -157,6 +161,7 @@ func NewNode(options Options, now time.Time) *Node {
 		isHostCrowded:      options.IsHostCrowded,
 		log:                options.Log,
 		disk:               diskState{storedIdentity: options.Identity, savedStorage: timer{now}},
+		flushMeter:         cmp.Or(options.FlushMeter, new(admission.FlushMeter)),
 		savedPointInterval: options.SavedPointInterval,
 		creditBytes:        cmp.Or(options.CreditBytes, DefaultCreditBytes),
 		deviceID:           options.DeviceID,

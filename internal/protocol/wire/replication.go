@@ -169,6 +169,8 @@ type Ack struct {
 	EchoDelay time.Duration `json:"echo_delay_ns,omitempty"`
 	// FlushTime is the longest of the last two flushes and the one in progress.
 	FlushTime time.Duration `json:"flush_time_ns,omitempty"`
+	// FixedFlushTime is 0 unless the disk's flushes are slow at any size.
+	FixedFlushTime time.Duration `json:"fixed_flush_time_ns,omitempty"`
 	// IsYieldingDisk is true while the standby delays its flushes for other users of its disk.
 	IsYieldingDisk bool `json:"is_yielding_disk,omitempty"`
 	// ArrivingBytes is how much has arrived of a frame that is not complete yet.
@@ -178,6 +180,12 @@ type Ack struct {
 	// ClusterVersion is the one at which AppendFrame writes. It is not sent.
 	ClusterVersion version.Cluster `json:"-"`
 }
+
+// The bits of an Ack's last field.
+const (
+	ackYieldingDiskBit = 1 << iota
+	ackDrainingBit
+)
 
 // appendHeader starts the body with a zero byte under version.GateRehearsalAck. An earlier build refuses that.
 func (a *Ack) appendHeader(buffer []byte) []byte {
@@ -195,7 +203,8 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
 		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
-		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk), encodeFlag(a.IsDraining))
+		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), uint64(a.FixedFlushTime),
+		encodeFlag(a.IsYieldingDisk)*ackYieldingDiskBit|encodeFlag(a.IsDraining)*ackDrainingBit)
 }
 
 func (d *LinkDecoder) parseAck(body []byte) (*Ack, error) {
@@ -218,9 +227,10 @@ func (d *LinkDecoder) parseAck(body []byte) (*Ack, error) {
 		EchoDelay:       time.Duration(fields.ReadUint64()),
 		FlushTime:       time.Duration(fields.ReadUint64()),
 		ArrivingBytes:   int64(fields.ReadUint64()),
-		IsYieldingDisk:  fields.ReadUint64() != 0,
-		IsDraining:      fields.ReadUint64() != 0,
+		FixedFlushTime:  time.Duration(fields.ReadUint64()),
 	}
+	flags := fields.ReadUint64()
+	d.ack.IsYieldingDisk, d.ack.IsDraining = flags&ackYieldingDiskBit != 0, flags&ackDrainingBit != 0
 	return &d.ack, err
 }
 

@@ -68,6 +68,7 @@ func listSampleMessages() []Message {
 	ack := Ack{
 		Stamp: 1, Echo: 2, First: ids.Point{Position: 3, Offset: 4}, Received: ids.Point{Position: 5, Offset: 6},
 		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true, RelayAssignment: 11,
+		EchoDelay: 12, FlushTime: 13, FixedFlushTime: 14, ArrivingBytes: 15, IsDraining: true,
 	}
 	return []Message{
 		&Append{Log: 9, Checksum: 6, Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset,
