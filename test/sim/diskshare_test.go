@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -69,21 +71,29 @@ func TestLogThatFillsTheDisksStopsNoOther(t *testing.T) {
 }
 
 func TestLargestHoldIsDroppedBeforeAnotherLogLosesItsHoldOrStops(t *testing.T) {
-	runScenario(t, configureSharedDisk, func(c *scenario) {
-		held := c.startNamedLog("held", "all")
-		growing := c.startNamedLog("growing", "all", topology.Setting{Key: "history_until_trim", Value: "true"})
-		c.n6.cutPower()
-		held.waitForWrites()
-		growing.waitForWrites()
-		held.appendUntilSize(4 << 20)
-		c.runFor(2 * time.Second) // Its write rate would otherwise predict a full disk at once.
-		c.leaveFreeBytes(2 << 20)
-		// The margin has only 800 KiB here, and the space of a dropped hold takes up to half a second to return.
-		growing.appendAtInterval(50*time.Millisecond, "the margin is passed", func() bool { return growing.measureLogBytes() >= 2<<20 })
-		growing.appendUntilSize(3 << 20)
-		c.require(held.findMember(c.n6).State == topology.StateNeedsResync, "the large hold was not dropped")
-		c.require(c.findMember(c.n6).State == topology.StateActive, "the small hold of the default log was dropped")
-		c.requireCount("append result: disk_full", 0)
-		c.leaveFreeBytes(64 << 20)
-	})
+	// The margin has only 800 KiB here, and the space of a dropped hold takes up to half a second to return.
+	for appendInterval, mayLoseSmallHold := range map[time.Duration]bool{50 * time.Millisecond: false, 10 * time.Millisecond: true} {
+		t.Run("appends every "+appendInterval.String(), func(t *testing.T) {
+			runScenario(t, configureSharedDisk, func(c *scenario) {
+				held := c.startNamedLog("held", "all")
+				growing := c.startNamedLog("growing", "all", topology.Setting{Key: "history_until_trim", Value: "true"})
+				c.n6.cutPower()
+				held.waitForWrites()
+				growing.waitForWrites()
+				held.appendUntilSize(4 << 20)
+				c.runFor(2 * time.Second) // Its write rate would otherwise predict a full disk at once.
+				c.leaveFreeBytes(2 << 20)
+				growing.appendAtInterval(appendInterval, "the margin is passed", func() bool { return growing.measureLogBytes() >= 2<<20 })
+				growing.appendUntilSize(3 << 20)
+				c.require(held.findMember(c.n6).State == topology.StateNeedsResync, "the large hold was not dropped")
+				if c.findMember(c.n6).State != topology.StateActive {
+					err := errors.New("the small hold of the default log was dropped")
+					c.require(mayLoseSmallHold, "%v", err)
+					knownbug.AllowFailure(t, "A disk that fills within a second can lose more holds than needed", "the small hold", err)
+				}
+				c.requireCount("append result: disk_full", 0)
+				c.leaveFreeBytes(64 << 20)
+			})
+		})
+	}
 }
