@@ -68,7 +68,7 @@ func (h *host) describeDrain() topology.Change {
 	return topology.Change{Kind: topology.KindDrainNode, Name: h.Name, Boot: h.process.boot}
 }
 
-// cancelDrains is for a removal or a move that needs the drained node. Writes must resume without it.
+// cancelDrains is for a removal or a move that needs the drained node. Writes and all other work must finish without it.
 func (s *logSimulation) cancelDrains() {
 	lacksWrites := func(log *logSimulation) bool {
 		return !log.isDeleted() && (log.lastSavedCall == nil || log.lastSavedCall.submittedAt < s.faultsEndAt)
@@ -76,11 +76,17 @@ func (s *logSimulation) cancelDrains() {
 	if s.now < s.faultsEndAt+10*time.Second || slices.ContainsFunc(s.logs, lacksWrites) {
 		return
 	}
+	isNeeded := slices.ContainsFunc(s.logs, (*logSimulation).hasPendingMove)
 	for _, member := range s.getNewest().Members {
-		if target := s.drawRunningWitness(); target != nil && s.hostsByAddress[member.Address].isRunningAs(member.DrainedBoot) {
+		if target := s.drawRunningWitness(); isNeeded && target != nil && s.hostsByAddress[member.Address].isRunningAs(member.DrainedBoot) {
 			s.submitChange(target, topology.Change{Kind: topology.KindDrainNode, Name: member.Name, Value: topology.CancelDrain})
 		}
 	}
+}
+
+func (s *logSimulation) hasPendingMove() bool {
+	isRetiring := func(member topology.Member) bool { return member.Retiring }
+	return !s.isDeleted() && (slices.ContainsFunc(s.getNewest().Members, isRetiring) || s.findMisplacement() != "")
 }
 
 func (s *logSimulation) drainRandomNode() {
