@@ -67,7 +67,7 @@ The normal path gains a few comparisons for each append, and one exponential for
 
 A model tester restored the tests' first bounds: 1 MB/s, 2 s for a light append also during a change, and no swap. Some seeds miss the 2 s, also at 1.5 MB/s, and at 1 MB/s a few swap a standby, wait 4.6 s or save 85%. Those are marked.
 A sudden drop of capacity is marked too. Stopping at the age of the oldest unsaved append would not cure it: the age must allow for slow flushes, and ten times that is still 4.5 s.
-[Slow flushes](bugs/bug-slow-flushes-shrink-the-window.md) were a regression, which a measurement of each host's flushes has cured.
+[Slow flushes](bugs/bug-slow-flushes-shrink-the-window.md) were a regression, which a measurement of each host's flushes has cured unless they are irregular.
 
 On real processes with disks of 3 MB/s, it recorded HTTP appends with and without a producer, and `append` of this build and of 14876c23, through two switchovers and a failover.
 No refused append was stored, and no saved one was lost, repeated or reordered.

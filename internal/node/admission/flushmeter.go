@@ -2,8 +2,13 @@ package admission
 
 import "time"
 
-// Journal requests that end within maxCompletionGap of each other were one write.
-const maxCompletionGap = 10 * time.Millisecond
+const (
+	// Journal requests that end within maxCompletionGap of each other were one write.
+	maxCompletionGap = 10 * time.Millisecond
+	// A disk with two irregular flushes within irregularDuration has no fixed flush time for that long. Two of its flushes
+	// may be equal by chance, behind bytes that are not counted: reads, and the zeros of a growing journal.
+	irregularDuration = 30 * time.Second
+)
 
 // WriteKind says how FlushMeter counts a write.
 type WriteKind uint8
@@ -27,6 +32,8 @@ type FlushMeter struct {
 	journalEndedAt, previousEndedAt time.Time
 	// longerSeries gets the flushes that are too long for series, and replaces it if their size makes no difference either.
 	series, longerSeries flushSeries
+	// irregularAt is the end of the last irregular flush.
+	irregularAt, distrustedUntil time.Time
 }
 
 // WriteTicket describes a write in progress. The zero value stands for none.
@@ -71,6 +78,12 @@ func (m *FlushMeter) FinishWrite(now time.Time, write WriteTicket, lateBytes int
 }
 
 func (m *FlushMeter) observe(now time.Time, sample flushSample) {
+	if m.series.isIrregular(sample) {
+		if !m.irregularAt.IsZero() && now.Sub(m.irregularAt) < irregularDuration {
+			m.distrustedUntil = now.Add(irregularDuration)
+		}
+		m.irregularAt = now
+	}
 	m.series.observe(now, sample)
 	if m.series.duration == 0 || !isClearlyAbove(sample.duration, m.series.duration) {
 		return
@@ -86,7 +99,7 @@ func (m *FlushMeter) observe(now time.Time, sample flushSample) {
 // GetFixedFlushTime returns how long a log waits for a flush if that is slow and a smaller one is no faster, or else 0.
 func (m *FlushMeter) GetFixedFlushTime() time.Duration {
 	s := &m.series
-	if !s.isFixed {
+	if !s.isFixed || s.explainedAt.Before(m.distrustedUntil) {
 		return 0
 	}
 	return max(s.duration, s.longFlushes[0], s.longFlushes[1]) + min(s.maxJournalWait, s.duration)

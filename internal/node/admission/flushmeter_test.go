@@ -101,3 +101,18 @@ func TestFixedFlushTimeRisesIfLongerFlushesAreEqualToo(t *testing.T) {
 	}
 	require.Equal(t, "the fixed time", f.GetFixedFlushTime(), 2*slowFlushTime)
 }
+
+func TestDiskWithIrregularFlushesHasNoFixedTime(t *testing.T) {
+	f := new(meterFixture)
+	for _, irregularTime := range []time.Duration{slowFlushTime / 4, slowFlushTime * 3 / 2} {
+		f.runFlush(40_000, slowFlushTime)
+		f.runFlush(300_000, irregularTime)
+	}
+	f.runFlush(40_000, slowFlushTime)
+	f.runFlush(800_000, slowFlushTime)
+	require.Equal(t, "the fixed time", f.GetFixedFlushTime(), 0)
+	for range irregularDuration / slowFlushTime {
+		f.runFlush(800_000, slowFlushTime)
+	}
+	require.Equal(t, "the fixed time once they are regular", f.GetFixedFlushTime(), slowFlushTime)
+}

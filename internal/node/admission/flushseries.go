@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// minFixedFlushTime is the shortest flush that counts as slow. toleratedLatency covers two shorter ones.
@@ -12,6 +15,8 @@ const (
 	maxTransferShare = 0.125
 	// maxSyncCount is the syncs of a flush that also stores the manifest or starts a segment.
 	maxSyncCount = 3
+	// syncCountTolerance is the relative error up to which one duration is a multiple of another.
+	syncCountTolerance = 0.12
 	// These are multiples of the duration of a series. It ends after maxUnexplainedAge of longer flushes
 	// that may have waited for their bytes, and after maxDissimilarAge of any longer ones.
 	maxUnexplainedAge = 4
@@ -59,6 +64,18 @@ func (s *flushSeries) observe(now time.Time, sample flushSample) {
 	case now.Sub(s.explainedAt) > maxUnexplainedAge*s.duration:
 		s.restart(now, sample)
 	}
+}
+
+// isIrregular reports whether sample follows slow flushes, and differs from them by other than a number of syncs.
+func (s *flushSeries) isIrregular(sample flushSample) bool {
+	if s.duration == 0 {
+		return false
+	}
+	if sample.duration < minFixedFlushTime {
+		return true
+	}
+	ratio := float64(max(s.duration, sample.duration)) / float64(min(s.duration, sample.duration))
+	return ratio > similarityFactor && math.Abs(ratio/math.Round(ratio)-1) > syncCountTolerance
 }
 
 // isExplainedBySyncs is for a flush that is longer than those of the series.
