@@ -46,6 +46,8 @@ type Client struct {
 	cluster *cluster
 	log     *boundLog
 	hooks   Hooks
+	// writerToken goes with every append and trim.
+	writerToken WriterToken
 	// lifetime ends, with the cause, when the Client is closed or its log is deleted.
 	lifetime    context.Context //nolint:containedctx // It bounds reads, which outlive any one call.
 	endLifetime context.CancelCauseFunc
@@ -69,20 +71,23 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newClient(shared, newGroup(), shared.openLog(shared.options.Log), options.Hooks), nil
+	return newClient(shared, newGroup(), shared.openLog(shared.options.Log), options.Hooks, WriterToken{}), nil
 }
 
 // Clone returns another Client of the same log, with its own producer identity, buffer and
 // connections. It shares the options, certificates and knowledge of the primary,
 // so it is much cheaper than New. Each clone is closed separately.
-func (c *Client) Clone() *Client { return newClient(c.cluster, newGroup(), c.log, c.hooks) }
+func (c *Client) Clone() *Client {
+	return newClient(c.cluster, newGroup(), c.log, c.hooks, c.writerToken)
+}
 
 // newClient returns the owner of an empty group, or a handle.
-func newClient(shared *cluster, members *group, log *boundLog, hooks Hooks) *Client {
-	c := &Client{cluster: shared, log: log, hooks: hooks, group: members}
+func newClient(shared *cluster, members *group, log *boundLog, hooks Hooks, writerToken WriterToken) *Client {
+	c := &Client{cluster: shared, log: log, hooks: hooks, writerToken: writerToken, group: members}
 	shared.descriptors.add(session.OwnLinkCount)
 	c.lifetime, c.endLifetime = context.WithCancelCause(log.lifetime)
 	appends := producer.New(ids.NewProducerID(), shared.options.BufferBytes)
+	appends.WriterToken = writerToken
 	c.session = session.New(log.Cluster, appends, driver{c}, rand.Float64()) //nolint:gosec // Jitter needs no secrecy.
 	c.mutex.Lock()
 	defer c.unlock()

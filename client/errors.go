@@ -15,7 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// Every failed append or trim matches exactly one of these with errors.Is.
+// Every failed append, trim or writer fence matches exactly one of these with errors.Is.
 var (
 	// ErrRefused means that the request had no effect and never will.
 	ErrRefused = producer.ErrRefused
@@ -48,6 +48,8 @@ var (
 	ErrForbidden error = wire.NewError(wire.CodeForbidden, "the certificate's role or grants do not permit the request")
 	// ErrWrongKind means that the log is reserved for PostgreSQL's WAL, or cannot be.
 	ErrWrongKind error = wire.NewError(wire.CodeWrongKind, "the log's kind does not admit this writer")
+	// ErrWriterFenced means that the append or trim lacks the log's current writer token. See [Client.FenceWriters].
+	ErrWriterFenced error = wire.NewError(wire.CodeWriterFenced, "another writer has taken the log over")
 	// ErrReleased means that the offset is before the first retained one.
 	ErrReleased error = wire.NewError(wire.CodeReleased, "the offset is released")
 	// ErrOutOfRange means that the offset is beyond the saved offset.

@@ -104,6 +104,8 @@ func (r errorReply) convertToError(status int) error {
 		return wire.NewError(wire.CodeUnknownLog, "%s", r.Message)
 	case r.Code == wire.CodeLogDeleted.String():
 		return wire.NewError(wire.CodeLogDeleted, "%s", r.Message)
+	case r.Code == wire.CodeWriterFenced.String():
+		return wire.NewError(wire.CodeWriterFenced, "%s", r.Message)
 	case r.Code == wire.CodeNoReplica.String():
 		return wire.NewError(wire.CodeNoReplica, "%s", r.Message)
 	default:

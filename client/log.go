@@ -28,7 +28,7 @@ func (c *Client) Log(name string) *Client { return c.LogWithHooks(name, c.hooks)
 
 // LogWithHooks is like Log, but the handle and its clones call hooks instead of those of c.
 func (c *Client) LogWithHooks(name string, hooks Hooks) *Client {
-	return newClient(c.cluster, c.group, c.cluster.openLog(name), hooks)
+	return newClient(c.cluster, c.group, c.cluster.openLog(name), hooks, WriterToken{})
 }
 
 // GetLogName returns the name of the Client's log.

@@ -66,6 +66,9 @@ type Record struct {
 	Time time.Time
 	// Data is valid until the next call of Next or Close.
 	Data []byte
+	// IsContinued is true if the next record was stored atomically with this one. A reader that applies records only up to one
+	// for which it is false never applies half of an append. Concurrent or pipelined appends of one Client may be stored as one.
+	IsContinued bool
 
 	source *Client
 }
@@ -126,6 +129,8 @@ type span struct {
 	recordCount int
 	term        Term
 	time        time.Time
+	// isCut is true if the append has more records than the span, which ends with the read or the message.
+	isCut bool
 }
 
 // NewReader returns a Reader, which connects at the first call of Next. The
@@ -156,6 +161,7 @@ func (r *Reader) Next(ctx context.Context) (Record, error) {
 	if current.recordCount--; current.recordCount == 0 {
 		r.spanIndex++
 	}
+	result.IsContinued = current.recordCount > 0 || current.isCut
 	return result, nil
 }
 
@@ -393,7 +399,9 @@ func (r *Reader) addSpans(batch record.Batch, next, end Offset) Offset {
 			for ; offset < next; offset++ {
 				_, entry.Payload = entry.Payload.Cut()
 			}
-			r.spans = append(r.spans, span{payload: entry.Payload, recordCount: int(last - next), term: batch.Term, time: sequenced})
+			r.spans = append(r.spans, span{
+				payload: entry.Payload, recordCount: int(last - next), term: batch.Term, time: sequenced, isCut: last < entryEnd,
+			})
 			next = last
 		}
 		offset = entryEnd

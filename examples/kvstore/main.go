@@ -1,10 +1,10 @@
 // Kvstore is a key-value store that uses epochlog as its write-ahead log, and
-// conditional appends as its only concurrency control. It needs a log of its
-// own that keeps all history.
+// a writer fence as its only concurrency control. It needs a log of its own
+// with the policy history_until_trim. Each command that writes takes the log over.
 //
 // Usage:
 //
-//	kvstore get KEY | set KEY VALUE | delete KEY | increment KEY
+//	kvstore get KEY | set KEY VALUE | delete KEY | increment KEY | compact
 package main
 
 import (
@@ -39,17 +39,28 @@ func run(arguments []string) error {
 	defer cancel()
 
 	store := NewStore(logClient)
+	update := func(compute func(current *string) (*string, error)) error {
+		if err := store.TakeOver(ctx); err != nil {
+			return err
+		}
+		return store.Update(ctx, arguments[1], compute)
+	}
 	switch {
 	case len(arguments) == 2 && arguments[0] == "get":
 		return printValue(ctx, store, arguments[1])
 	case len(arguments) == 3 && arguments[0] == "set":
-		return store.Update(ctx, arguments[1], func(*string) (*string, error) { return &arguments[2], nil })
+		return update(func(*string) (*string, error) { return &arguments[2], nil })
 	case len(arguments) == 2 && arguments[0] == "delete":
-		return store.Update(ctx, arguments[1], func(*string) (*string, error) { return nil, nil })
+		return update(func(*string) (*string, error) { return nil, nil })
 	case len(arguments) == 2 && arguments[0] == "increment":
-		return store.Update(ctx, arguments[1], incrementValue)
+		return update(incrementValue)
+	case len(arguments) == 1 && arguments[0] == "compact":
+		if err := store.TakeOver(ctx); err != nil {
+			return err
+		}
+		return store.Compact(ctx)
 	default:
-		return errors.New("usage: kvstore get KEY | set KEY VALUE | delete KEY | increment KEY")
+		return errors.New("usage: kvstore get KEY | set KEY VALUE | delete KEY | increment KEY | compact")
 	}
 }
 

@@ -19,12 +19,13 @@ import (
 
 // appendJob is one run of the append command.
 type appendJob struct {
-	format   framing.Format
-	timeout  units.Duration
-	isAtomic bool
-	after    client.Cursor
-	pipeline *client.Pipeline
-	results  *appendResults
+	format      framing.Format
+	timeout     units.Duration
+	isAtomic    bool
+	after       client.Cursor
+	writerToken client.WriterToken
+	pipeline    *client.Pipeline
+	results     *appendResults
 }
 
 func newAppendCommand() *cobra.Command {
@@ -53,6 +54,7 @@ that some more may be.
 	flags.Uint64("expected-offset", 0, "like --after, for the first record's `offset`; refused if an override may have reused offsets")
 	flags.Var(&job.format, "format", "how stdin separates records: "+framing.Names)
 	flags.BoolVar(&job.isAtomic, "atomic", false, "store all records, at consecutive offsets, or none")
+	addWriterTokenFlag(command, &job.writerToken)
 	addJSONFlag(command)
 	command.MarkFlagsMutuallyExclusive("after", "expected-offset")
 	return command
@@ -73,6 +75,9 @@ func (j *appendJob) run(command *cobra.Command) error {
 		return err
 	}
 	defer logClient.Close()
+	if !j.writerToken.IsZero() {
+		logClient = logClient.WithWriterToken(j.writerToken) // The deferred call closes it too.
+	}
 	ctx, cancel := context.WithCancelCause(command.Context())
 	defer cancel(nil)
 	j.pipeline = logClient.NewPipeline(ctx)

@@ -216,6 +216,7 @@ func printText(command *cobra.Command, writeText func(io.Writer)) error {
 // effect that the next command is likely to depend on.
 func isAwaitedByDefault(kind topology.Kind) bool {
 	return kind == topology.KindRemoveStandby || kind == topology.KindRequestSwitchover || kind == topology.KindTrim ||
+		kind == topology.KindUnfenceWriters ||
 		kind == topology.KindDrainNode || kind == topology.KindSetDatabase || kind == topology.KindFinalizeUpgrade ||
 		kind.IsOverride() || kind.ConcernsGrants()
 }

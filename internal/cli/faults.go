@@ -29,6 +29,7 @@ type harnessFlags struct {
 	historyBytes      units.Bytes
 	sharedWriters     int
 	logCount          int
+	fencesWriters     bool
 	maxRecordBytes    units.Bytes
 }
 
@@ -55,6 +56,7 @@ func (f *harnessFlags) addMixFlags(command *cobra.Command) {
 	f.maxRecordBytes = 16 << 20
 	command.Flags().Lookup("rate").Usage = "records per second from --connections"
 	command.Flags().IntVar(&f.logCount, "logs", 1, "number of logs, with default; the others together get as much load again")
+	command.Flags().BoolVar(&f.fencesWriters, "writer-fences", false, "add a log that several writers keep taking over from each other")
 	command.Flags().IntVar(&f.sharedWriters, "shared-writers", 2000, "number of further goroutines that share two clients")
 	command.Flags().Var(&f.maxRecordBytes, "max-record-bytes", "largest size in the mix of records (0: all have 1 KiB)")
 }
@@ -69,6 +71,7 @@ func (f *harnessFlags) getSessionOptions(contextPath string) faults.Options {
 	return faults.Options{
 		ContextPath: contextPath, Directory: f.directory, Rate: f.rate, Connections: f.connections, LogCount: f.logCount,
 		RecordBytes: experiment.RecordBytes, MaxRecordBytes: int(f.maxRecordBytes), SharedWriters: f.sharedWriters,
+		FencesWriters: f.fencesWriters,
 	}
 }
 

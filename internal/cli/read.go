@@ -35,7 +35,10 @@ a certificate or its role is refused.
 
 To resume a consumer, read with --json, store the cursor of the last record that
 it applied, and pass that to --after. If "failover --allow-data-loss" has removed
-that record, the command fails with status 1. --from cannot detect that.`,
+that record, the command fails with status 1. --from cannot detect that.
+
+--json prints "continued":true if the next record was stored atomically with this one.
+Apply records only up to one without it, so as never to apply half of an append.`,
 		Example: `  epochlog read --from 100 --count 10
   epochlog read --since 2027-01-08T09:30:00Z
   epochlog read --node east-1 --follow --max-lag 5s
@@ -132,6 +135,9 @@ func appendJSONRecord(output []byte, record client.Record) ([]byte, error) {
 	output = record.Time.UTC().AppendFormat(append(output, `,"time":"`...), time.RFC3339Nano)
 	output = base64.StdEncoding.AppendEncode(append(output, `","data":"`...), record.Data)
 	output, _ = record.GetCursor().AppendText(append(output, `","cursor":"`...))
+	if record.IsContinued {
+		return append(output, `","continued":true}`+"\n"...), nil
+	}
 	return append(output, "\"}\n"...), nil
 }
 

@@ -62,7 +62,7 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Data:", []*cobra.Command{
 		newAppendCommand(),
 		newReadCommand(),
-		newTrimCommand(), newTrustOffsetsCommand(),
+		newTrimCommand(), newWriterCommand(), newTrustOffsetsCommand(),
 		newBenchCommand(),
 		newPostgresCommand(),
 	})

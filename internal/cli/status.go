@@ -144,6 +144,9 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	if status.Archive != nil {
 		summary = append(summary, []string{"Archive:", describeArchive(status.Archive)})
 	}
+	if fence := status.Configuration.WriterFence; fence.IsSet {
+		summary = append(summary, []string{"Writer fence:", describeWriterFence(fence)})
+	}
 	if status.Database != nil {
 		summary = append(summary, []string{"Database:", describeDatabase(status.Database)})
 		for _, replica := range status.Database.Replicas {

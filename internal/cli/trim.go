@@ -28,15 +28,20 @@ needs the admin role, every node discards the records, and the archive hides the
 A log of PostgreSQL's WAL can only be trimmed whole, to start over, while no
 receiver is connected. Otherwise use "epochlog postgres trim".
 
+A log with a writer fence needs --writer-token. If its writer is gone, get a new
+token with "epochlog writer fence", or run "epochlog writer unfence".
+
 It needs the admin role or, if the policy is history_until_trim, the writer role.
 It asks for confirmation only at a terminal, but --allow-history-loss needs --yes in a script.`,
 		Args: cobra.ExactArgs(1),
 	}
+	var writerToken ids.WriterToken
+	addWriterTokenFlag(command, &writerToken)
 	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
 		offset, err := strconv.ParseUint(arguments[0], 10, 63)
 		if err != nil {
 			return topology.Change{}, fmt.Errorf("OFFSET is %q, expected a non-negative integer", arguments[0])
 		}
-		return topology.Change{Kind: topology.KindTrim, Offset: ids.Offset(offset)}, nil
+		return topology.Change{Kind: topology.KindTrim, Offset: ids.Offset(offset), WriterToken: writerToken}, nil
 	})
 }

@@ -44,6 +44,24 @@ func (r *Replica) GetBounds(ctx context.Context) (wire.Bounds, error) {
 	}
 }
 
+// ConfirmFence is replication.Node.ConfirmFence. A refusal is a *wire.Error.
+func (r *Replica) ConfirmFence(ctx context.Context, epoch ids.Epoch) (wire.Cursor, error) {
+	var last wire.Cursor
+	refusals := make(chan *wire.Error, 1)
+	r.post(func(now time.Time) {
+		r.core.ConfirmFence(now, epoch, func(cursor wire.Cursor, refusal *wire.Error) { last = cursor; refusals <- refusal })
+	})
+	select {
+	case refusal := <-refusals:
+		if refusal != nil {
+			return wire.Cursor{}, refusal
+		}
+		return last, nil
+	case <-ctx.Done():
+		return wire.Cursor{}, ctx.Err()
+	}
+}
+
 // GetBoundsWithoutWaking is GetBounds for a caller that can wait for the next shared heartbeat of a quiescent log.
 // It wakes the log only if that is not answered within maxHeartbeatWait.
 func (r *Replica) GetBoundsWithoutWaking(ctx context.Context) (wire.Bounds, error) {

@@ -35,7 +35,8 @@ func classifyEntry(entry *topology.HistoryEntry) historyClass {
 	switch kind := entry.Change.Kind; {
 	case kind == topology.KindTrim:
 		return classTrim
-	case kind.GetOrigin() == topology.OriginPrimary || kind == topology.KindFailover || kind == topology.KindRecover:
+	case kind.GetOrigin() == topology.OriginPrimary || kind == topology.KindFailover || kind == topology.KindRecover,
+		kind == topology.KindFenceWriters: // An application fences at each of its own failovers.
 		return classAutomatic
 	default:
 		return classOperator

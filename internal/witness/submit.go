@@ -49,6 +49,8 @@ type Result struct {
 	// AlreadyDone is true if the goal already held, or the request ID is in the
 	// history. Previous and Current are then the same.
 	AlreadyDone bool `json:"already_done,omitempty"`
+	// RepeatedEpoch is the epoch that the request ID has in the history, if it was there.
+	RepeatedEpoch ids.Epoch `json:"repeated_epoch,omitempty"`
 	// Summary is the change's line in the history, if it has one.
 	Summary string `json:"summary,omitempty"`
 	// Evidence is set for an override, even one that is refused.
@@ -322,7 +324,7 @@ func (s *submission) finishRepeat(result Result, entry *topology.HistoryEntry) {
 		s.finish(result, topology.Refuse("request ID %q was used for another change, in epoch %d", change.Request, entry.Epoch))
 		return
 	}
-	result.AlreadyDone, result.Summary = true, entry.Summary
+	result.AlreadyDone, result.RepeatedEpoch, result.Summary = true, entry.Epoch, entry.Summary
 	s.finish(result, nil)
 }
 

@@ -23,14 +23,15 @@ import (
 
 // What a writer needs, other than one right. The tables are derived from nothing that the servers use.
 const (
-	anyRight  = "any right"
-	adminRole = "role admin"
+	anyRight    = "any right"
+	adminRole   = "role admin"
+	witnessRole = "role witness"
 	// noRight admits every client. The response omits the logs that it may not see.
 	noRight = "no right"
 )
 
 var routeRights = map[string]string{
-	"POST /v1/producers": "append", "POST /v1/records": "append", "POST /v1/trim": "trim",
+	"POST /v1/producers": "append", "POST /v1/records": "append", "POST /v1/trim": "trim", "POST /v1/writer-fence": "fence",
 	"GET /v1/records": "read", "GET /v1/records/{offset}": "read", "GET /v1/rights": "read",
 
 	"GET /v1/bounds": anyRight, "GET /v1/history": anyRight, "GET /v1/status": anyRight, "GET /v1/check": anyRight,
@@ -40,6 +41,8 @@ var routeRights = map[string]string{
 	"GET /v1/segments": adminRole, "GET /v1/archive/check": adminRole, "GET /v1/digests": adminRole, "POST /v1/trust-disks": adminRole,
 	"GET /v1/bootstrap": adminRole, "POST /v1/bootstrap": adminRole,
 	"POST /v1/changes": adminRole, "GET /v1/access": adminRole, "POST /v1/logs": adminRole, "DELETE /v1/logs/{log}": adminRole,
+
+	"GET /v1/writer-fence/cursor": witnessRole,
 
 	"GET /livez": noRight, "GET /metrics": noRight, "GET /openapi.yaml": noRight, "GET /v1/process/logs": noRight, "GET /v1/logs": noRight,
 }
@@ -116,7 +119,7 @@ func (u *user) checkRoute(route string, entry operation, kind, right string) {
 	send := func(path, logName string) (int, string) {
 		return u.sendRequest(method, process, strings.NewReplacer("{offset}", "0", "{log}", logName).Replace(path))
 	}
-	if kind == "node" && (path == "/v1/history" || path == "/v1/trim") {
+	if kind == "node" && (path == "/v1/history" || path == "/v1/trim" || path == "/v1/writer-fence") {
 		if status, body := send(entry.LogPath, "nonexistent"); status != http.StatusMisdirectedRequest {
 			u.t.Errorf("%s on a node: status is %d, expected a referral to the witnesses for every name: %s", route, status, body)
 		}

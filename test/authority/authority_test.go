@@ -196,7 +196,7 @@ func (s *sender) checkControlReplies(t *testing.T, from string, current *topolog
 // checkRoutes covers the routes that change state or return records, and the one that
 // admits members. test/httpapi has the matrix of every role and route.
 func (s *sender) checkRoutes(t *testing.T, to wire.Endpoint, isWitness bool) {
-	routes := []string{"GET /v1/process", "GET /v1/status", "POST /v1/changes", "POST /v1/trim"}
+	routes := []string{"GET /v1/process", "GET /v1/status", "POST /v1/changes", "POST /v1/trim", "POST /v1/writer-fence"}
 	if isWitness {
 		routes = append(routes, "POST /v1/trust-disks", "GET /v1/bootstrap", "POST /v1/bootstrap")
 	} else {

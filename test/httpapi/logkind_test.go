@@ -26,4 +26,7 @@ func TestLogOfWALRefusesHTTPAppends(t *testing.T) {
 	if actual.status != http.StatusConflict || !strings.Contains(actual.body, `"wrong_kind"`) || !strings.Contains(actual.body, `"refused"`) {
 		t.Fatalf("response is %d %s, expected 409 with the code wrong_kind and the outcome refused", actual.status, actual.body)
 	}
+	_, _, err = receiver.FenceWriters(cluster.NewContext())
+	require.ErrorIs(t, err, client.ErrRefused)
+	require.ErrorContains(t, err, "epochlog postgres fence")
 }

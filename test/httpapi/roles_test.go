@@ -54,6 +54,7 @@ var routeAccess = map[string]access{
 	"POST /v1/bootstrap":       {witness: admins},
 	"POST /v1/changes":         {admins, admins},
 	"POST /v1/trim":            {writers, writers},
+	"POST /v1/writer-fence":    {writers, writers},
 	"GET /v1/history":          {clients, clients},
 	"GET /v1/access":           {admins, admins},
 	"GET /v1/rights":           {readers, readers},
@@ -69,6 +70,8 @@ var routeAccess = map[string]access{
 	"GET /v1/logs":             {clients, clients},
 	"POST /v1/logs":            {admins, admins},
 	"DELETE /v1/logs/{log}":    {admins, admins},
+
+	"GET /v1/writer-fence/cursor": {node: []pki.Role{pki.RoleWitness}},
 }
 
 var serviceAccess = map[wire.Service]access{

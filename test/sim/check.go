@@ -37,6 +37,7 @@ const (
 	checkNoHalt       check = "no halt"
 	checkNoPanic      check = "no panic"
 	checkProgress     check = "progress"
+	checkWriterFence  check = "writer fence"
 	checkScenario     check = "scenario"
 )
 

@@ -23,6 +23,7 @@ func (s *logSimulation) checkSavedRecords(t *timeline, saved *batch) {
 				s.fail(checkIsolation, "offset %d holds call %d, which was appended to %v", offset, current.index, current.log)
 			}
 			s.checkSavedCall(t, current, offset)
+			s.checkSavedToken(current, saved.Term, offset)
 			s.checkLastSeen(current, saved, offset)
 		}
 		if !bytes.Equal(data, current.records[offset-t.offsets[current]]) {

@@ -109,6 +109,7 @@ func (s *logSimulation) recordEpoch(applied *topology.View, entry topology.Histo
 	s.trace(nil, "epoch %d: %s; commit set %v", entry.Epoch, entry.Summary, next.CommitSet)
 	s.count("epoch: " + string(change.Kind))
 	s.checkOperation(change)
+	s.checkTrimToken(change)
 	s.checkFinalization(previous.configuration, change)
 	s.checkDepartures(previous.configuration, next, change)
 	if change.Kind == topology.KindSetMember {

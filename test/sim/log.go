@@ -22,6 +22,7 @@ type logSimulation struct {
 	timelines             []*timeline
 	epochs                []*epoch
 	checkedConfigurations map[*topology.View]bool
+	takeovers             []*takeover
 	lastSavedCall         *call
 	ledger                ledger
 

@@ -117,6 +117,7 @@ func (s *logSimulation) superviseLog() {
 	newest := s.getNewest()
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
+	s.liftWriterFence()
 	if s.now > s.faultsEndAt+10*time.Second { // A repair from a peer comes first.
 		s.confirmUnsavedDamage(func(h *host) bool {
 			return s.getReplica(h).hasFlippedBit() || s.getDisk(h).hasLostJournalPage && s.getDisk(h).hasRegressed

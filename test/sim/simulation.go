@@ -45,6 +45,8 @@ type simulation struct {
 	// skipsQueries stops the linearizable queries, which wake an idle log.
 	skipsQueries bool
 	isHealed     bool
+	// replacesWriterTokens plants an error: each append reaches the primary with the token that it requires.
+	replacesWriterTokens bool
 	// isReplicationSettled is true while only work on history is left after the faults.
 	isReplicationSettled bool
 

@@ -31,6 +31,7 @@ type call struct {
 	index          int
 	log            *logSimulation
 	producer       *producer.Producer
+	token          ids.WriterToken
 	records        [][]byte
 	expectedOffset ids.Offset
 	// lastSeen is the batch with the record before expectedOffset, if the writer took that offset from the saved log.
@@ -51,6 +52,8 @@ type writer struct {
 	sim      *logSimulation
 	session  *session.Session
 	producer *producer.Producer
+	// token is that of the last takeover.
+	token ids.WriterToken
 	// resetTimeout is for resetSilentLink, and 0 for a writer without that fault.
 	resetTimeout time.Duration
 	// releaseCount counts the producers that were closed at the primary.
@@ -93,6 +96,7 @@ func (w *writer) openSession() {
 	}
 	driver := &writerDriver{writer: w}
 	w.producer, w.stream, w.lastCall = producer.New(id, cmp.Or(s.writerBufferBytes, math.MaxInt)), &producer.Stream{}, nil
+	w.producer.WriterToken = w.token
 	cluster := session.NewCluster(seeds, s.listSeeds())
 	if s.id != ids.DefaultLog { // It is bound by any record that a lagging process may still have.
 		known := selectElements(s.epochs, func(e *epoch) bool { return !e.configuration.IsDeleted })
@@ -165,6 +169,7 @@ func (w *writer) submitCall(isConditional bool) *call {
 	}
 	added := &call{
 		index: len(s.calls), log: s, producer: w.producer, expectedOffset: wire.AnyOffset, timeline: s.getNewestTimeline(), submittedAt: s.now,
+		token: w.token,
 	}
 	for count := drawElement(s.random, w.recordCounts...); count > 0; count-- {
 		added.records = append(added.records, s.drawRecord(added.index))
@@ -255,7 +260,10 @@ func (c *nodeSession) handleMessage(message any) bool {
 
 func (c *nodeSession) serveAppend(n *nodeShell, appended wire.Append) {
 	pending := &nodeAppend{nodeSession: c, node: n, query: n.startOffsetQuery(), expectedOffset: appended.ExpectedOffset}
-	pending.hasCursor = appended.PreviousTerm != 0
+	pending.hasCursor, pending.token = appended.PreviousTerm != 0, appended.WriterToken
+	if n.sim.replacesWriterTokens && n.configuration != nil {
+		appended.WriterToken = n.configuration.WriterFence.Token
+	}
 	request, refusal := replication.NewRequest(appended, pending)
 	if refusal != nil {
 		n.sim.fail(checkAppends, "the producer sent a malformed append: %v", refusal)
@@ -270,6 +278,7 @@ type nodeAppend struct {
 	node           *nodeShell
 	query          offsetQuery
 	expectedOffset ids.Offset
+	token          ids.WriterToken
 	hasCursor      bool
 	isResolved     bool
 }
@@ -281,6 +290,9 @@ func (a *nodeAppend) resolve(result wire.AppendResult) {
 	}
 	a.isResolved = true
 	n.unansweredCount--
+	if result.Code == wire.CodeWriterFenced {
+		n.sim.checkFencedRefusal(n, a.token)
+	}
 	switch {
 	case result.Code == wire.CodeConflict && result.Offset == a.expectedOffset:
 		n.sim.fail(checkLinearizable, "%s reports a conflict at the expected offset, %d", n.boot, result.Offset)

@@ -45,6 +45,8 @@ type Options struct {
 	// SharedWriters is the number of further goroutines that share two clients with
 	// small buffers, to append, pipeline, query the bounds and read.
 	SharedWriters int
+	// FencesWriters adds the log faults-fenced, which several writers keep taking over from each other.
+	FencesWriters bool
 	// MaxPause defaults to PromisedMaxPause.
 	MaxPause time.Duration
 	// ExternalFaults must be set unless every fault goes through an Injector.
@@ -80,6 +82,8 @@ type Session struct {
 	// clients have the connections that the handles of the named logs share.
 	clients    []*client.Client
 	defaultLog *logSession
+	// fences is nil without Options.FencesWriters.
+	fences *fenceLoad
 
 	mutex sync.Mutex
 	// logs starts with defaultLog, and keeps the deleted ones.
@@ -125,6 +129,9 @@ func (s *Session) startLogs(ctx context.Context) (err error) {
 	s.defaultLog, err = s.startLog(ctx, s.admin, s.options)
 	for number := 1; number < s.options.LogCount && err == nil; number++ {
 		err = s.createLog(ctx, fmt.Sprint("faults-", number))
+	}
+	if err == nil && s.options.FencesWriters {
+		err = s.startFenceLoad(ctx)
 	}
 	return err
 }
@@ -189,6 +196,7 @@ func (s *Session) Finish(ctx context.Context) (*history.Report, error) {
 		timeout /= 8
 	}
 	err := errors.Join(s.stopDeletedLogs(ctx), runForEachLog(s.listLogs(), func(log *logSession) error { return log.stopLoad(ctx, timeout) }))
+	err = errors.Join(err, s.fences.finish(ctx, timeout))
 	// It comes last, so that it has every version of the cluster's record that another log has used.
 	err = errors.Join(ctx.Err(), err, s.defaultLog.observer.fetchHistory(ctx))
 	versions := s.defaultLog.observer.replayHistory(nil)

@@ -156,6 +156,7 @@ func TestCorrectHistoryPassesAndExercisesEveryPromise(t *testing.T) {
 	s.removeAsyncStandby()
 	s.sampleNode(2, leadTerm)
 	s.sampleNode(4, func(_ *Sample, status *wire.NodeStatus) { status.Readable = false })
+	s.RecordCheck(PromiseWriterFenced, CheckSuccess("a trim", 5, 5))
 
 	report, err := s.Finish(0)
 	if err != nil {

@@ -27,6 +27,7 @@ const (
 	PromiseHistoryKept
 	PromiseLogsIsolated
 	PromiseSurvivesSiteLoss
+	PromiseWriterFenced
 )
 
 var promiseDescriptions = [...]string{
@@ -46,6 +47,7 @@ var promiseDescriptions = [...]string{
 	"no routine change removes log that a history window covers",
 	"logs are isolated, also from a deleted one of the same name",
 	"with sync_sites = 2, the loss of a site loses and stops nothing",
+	"after a writer fence, only its token appends or trims",
 }
 
 const maxExampleCount = 5

@@ -342,7 +342,7 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(), NodeTrimOffset: configuration.TrimOffset,
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
-	task.KeyID = configuration.Policy.Archive.KeyID
+	task.KeyID, task.WriterFence = configuration.Policy.Archive.KeyID, configuration.WriterFence
 	task.ReleaseEpoch, task.Recheck = configuration.Archive.ReleaseEpoch, w.order.Recheck.Get()
 	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.
 		task.MaxAge = configuration.GetArchiveWindow().Age

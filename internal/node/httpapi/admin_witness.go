@@ -30,6 +30,7 @@ func (a *clusterAPI) listWitnessOnlyRoutes(api *witnessAdminAPI) []route {
 		{http.MethodGet, admin.PathHistory, pki.RoleMonitor, access.AnyRight, api.handleGetHistory},
 		{http.MethodPost, admin.PathChanges, pki.RoleAdmin, access.AnyRight, api.handleChange},
 		{http.MethodPost, admin.PathTrim, pki.RoleWriter, topology.RightTrim, api.handleTrim},
+		{http.MethodPost, admin.PathWriterFence, pki.RoleWriter, topology.RightFence, api.handleFenceWriters},
 	}),
 		route{http.MethodPost, admin.PathLogs, pki.RoleAdmin, api.handleCreateLogs},
 		route{http.MethodDelete, logPathPattern, pki.RoleAdmin, a.requireRight(access.AnyRight, api.handleDeleteLog)},
@@ -97,34 +98,17 @@ func (a *witnessAdminAPI) handleTrim(selector logSelector, writer http.ResponseW
 		return wire.NewError(wire.CodeMalformed, "the request body has no offset")
 	}
 	change := topology.Change{Kind: topology.KindTrim, Offset: *body.Offset, LogKind: body.LogKind, Request: body.Request, IfEpoch: body.IfEpoch, Reason: body.Reason}
+	change.WriterToken = body.WriterToken
 	return a.executeChange(selector, writer, request, admin.ChangeRequest{Change: change, DryRun: body.DryRun})
 }
 
 func (a *witnessAdminAPI) executeChange(selector logSelector, writer http.ResponseWriter, request *http.Request, change admin.ChangeRequest) error {
-	setActor(&change.Change, request)
-	change.Proposer, change.Successor, change.CommitSet = topology.Process{}, topology.Process{}, nil
-
 	ctx, cancel := context.WithTimeout(request.Context(), changeTimeout)
 	defer cancel()
-	configuration, err := a.resolveLog(ctx, selector)
+	client, err := a.bindChange(ctx, selector, writer, request, &change)
 	if err != nil {
 		return err
 	}
-	client, log := a.client, ids.DefaultLog
-	if !selector.isDefault() {
-		client, log = client.ForConfiguration(configuration), configuration.Log
-	}
-	if change.Log != ids.DefaultLog && change.Log != log {
-		return wire.NewError(wire.CodeMalformed, "the body has log %d, but the path names the log %q, whose ID is %d", change.Log, selector.name, log)
-	}
-	// A retry that has only the name could reach the next log of that name, whose history lacks the request ID, and whose epochs start anew.
-	needsID := change.Kind == topology.KindDeleteLog || change.Request != "" || change.IfEpoch != 0
-	if !selector.isDefault() && selector.id == nil && !change.DryRun && needsID {
-		return wire.NewError(wire.CodeMalformed, "a deletion, and a change with a request_id or if_epoch, need the query parameter log_id, "+
-			"so that no retry reaches a later log of that name; the log %q has log_id=%d", selector.name, log)
-	}
-	change.Log = log
-	setLogIDHeader(writer, log)
 	outcome, err := client.ExecuteChange(ctx, a.server, change)
 	if !change.DryRun {
 		recordChange(request, selector.name, change.Kind, err, describeOutcome(outcome)...)
@@ -133,6 +117,34 @@ func (a *witnessAdminAPI) executeChange(selector logSelector, writer http.Respon
 		outcome.Configuration = filterConfiguration(request, outcome.Configuration)
 	}
 	return writeChangeResult(writer, outcome, err)
+}
+
+// bindChange gives change its author and its log, and returns the client of that log.
+func (a *witnessAdminAPI) bindChange(
+	ctx context.Context, selector logSelector, writer http.ResponseWriter, request *http.Request, change *admin.ChangeRequest,
+) (*admin.Client, error) {
+	setActor(&change.Change, request)
+	change.Proposer, change.Successor, change.CommitSet = topology.Process{}, topology.Process{}, nil
+	configuration, err := a.resolveLog(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	client, log := a.client, ids.DefaultLog
+	if !selector.isDefault() {
+		client, log = client.ForConfiguration(configuration), configuration.Log
+	}
+	if change.Log != ids.DefaultLog && change.Log != log {
+		return nil, wire.NewError(wire.CodeMalformed, "the body has log %d, but the path names the log %q, whose ID is %d", change.Log, selector.name, log)
+	}
+	// A retry that has only the name could reach the next log of that name, whose history lacks the request ID, and whose epochs start anew.
+	needsID := change.Kind == topology.KindDeleteLog || change.Request != "" || change.IfEpoch != 0
+	if !selector.isDefault() && selector.id == nil && !change.DryRun && needsID {
+		return nil, wire.NewError(wire.CodeMalformed, "a deletion, and a change with a request_id or if_epoch, need the query parameter log_id, "+
+			"so that no retry reaches a later log of that name; the log %q has log_id=%d", selector.name, log)
+	}
+	change.Log = log
+	setLogIDHeader(writer, log)
+	return client, nil
 }
 
 // setActor takes the author of change from the connection.
@@ -190,5 +202,8 @@ func (a *witnessAdminAPI) trustDisks(request *http.Request, body admin.TrustDisk
 }
 
 func newRefusalError(refusal *topology.RefusalError) *Error {
+	if refusal.IsWriterFenced {
+		return newError(wire.CodeWriterFenced, refusal.Reason)
+	}
 	return &Error{Status: http.StatusConflict, Code: "refused", Message: refusal.Reason}
 }

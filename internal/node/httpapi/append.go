@@ -79,7 +79,7 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 }
 
 func (a *nodeAPI) parseAppendQuery(request *http.Request) (message wire.Append, timeout time.Duration, err error) {
-	parameters := newQuery(request, "producer", "sequence", "after", "expected_offset", "timeout")
+	parameters := newQuery(request, "producer", "sequence", "after", "expected_offset", "writer_token", "timeout")
 	message = wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset}
 	switch {
 	case parameters.has("after") && parameters.has("expected_offset"):
@@ -103,6 +103,7 @@ func (a *nodeAPI) parseAppendQuery(request *http.Request) (message wire.Append, 
 			parameters.recordError("query parameter sequence is 0, but sequences start at 1")
 		}
 	}
+	message.WriterToken = parseParameter(parameters, "writer_token", "a token from POST /v1/writer-fence", ids.ParseWriterToken)
 	timeout = defaultTimeout
 	if parameters.has("timeout") {
 		if timeout = parameters.getDuration("timeout"); timeout > maxTimeout {

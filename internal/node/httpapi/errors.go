@@ -67,6 +67,7 @@ var statusByCode = map[wire.Code]int{
 	wire.CodeLogDeleted:       http.StatusGone,
 	wire.CodeNoReplica:        http.StatusMisdirectedRequest,
 	wire.CodeWrongLog:         http.StatusConflict,
+	wire.CodeWriterFenced:     http.StatusConflict,
 	wire.CodeForbidden:        http.StatusForbidden,
 }
 

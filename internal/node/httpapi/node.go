@@ -28,6 +28,7 @@ type Node interface {
 	RunRead(ctx context.Context, peer *pki.Identity, request *wire.ReadRequest, read func(context.Context) error) error
 	GetBounds(context.Context) (wire.Bounds, error)
 	GetBoundsWithoutWaking(context.Context) (wire.Bounds, error)
+	ConfirmFence(context.Context, ids.Epoch) (wire.Cursor, error)
 	GetLocation() wire.Location
 	GetStatus() wire.NodeStatus
 	ListReceivers() []wire.ReceiverStatus
@@ -117,6 +118,7 @@ func listNodeRoutes(host Host[Node], process *config.Process) []route {
 		{http.MethodGet, "/v1/records", pki.RoleReader, topology.RightRead, api.withReplica((*nodeAPI).handleReadStream)},
 		{http.MethodGet, "/v1/records/{offset}", pki.RoleReader, topology.RightRead, api.withReplica((*nodeAPI).handleReadRecord)},
 		{http.MethodGet, "/v1/bounds", pki.RoleReader, access.AnyRight, api.withReplica((*nodeAPI).handleGetBounds)},
+		{http.MethodGet, admin.PathWriterFenceCursor, pki.RoleWitness, access.AnyRight, api.withReplica((*nodeAPI).handleConfirmFence)},
 		{http.MethodGet, admin.PathSegments, pki.RoleAdmin, topology.RightRead, api.withReplica((*nodeAPI).handleListSegments)},
 		{http.MethodGet, admin.PathDigests, pki.RoleAdmin, topology.RightRead, api.withReplica((*nodeAPI).handleComputeDigests)},
 		{http.MethodGet, admin.PathArchiveCheck, pki.RoleAdmin, topology.RightRead, api.withReplica((*nodeAPI).handleCheckArchive)},

@@ -71,6 +71,10 @@ paths:
           in: query
           schema: {$ref: "#/components/schemas/Offset"}
           description: Append only if the first record gets this offset. Fails with diverged if an override may have reused offsets.
+        - name: writer_token
+          in: query
+          schema: {$ref: "#/components/schemas/WriterToken"}
+          description: Required by a log with a writer fence. Fails with writer_fenced unless it is the log's current token.
         - name: timeout
           in: query
           schema: {type: string, default: 10s}
@@ -173,6 +177,7 @@ paths:
             Epochlog-Crc32: {schema: {type: integer, format: int64}, description: "The CRC-32 of the record, as in zlib."}
             Epochlog-Term: {schema: {type: integer}}
             Epochlog-Time: {schema: {type: string, format: date-time}}
+            Epochlog-Continued: {schema: {type: boolean}, description: Present if the next record was stored atomically with this one.}
             Epochlog-Lag-Records: {schema: {type: integer}}
             Epochlog-Lag-Bytes: {schema: {type: integer}}
             Epochlog-Lag-Seconds: {schema: {type: number}, description: Absent if unknown.}
@@ -207,6 +212,43 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/TrimRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/ChangeOutcome"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/writer-fence:
+    post:
+      operationId: fenceWriters
+      x-log-path: /v1/logs/{log}/writer-fence
+      summary: Take the log over from every other writer
+      description: |
+        Once it has returned, every append and trim without the new token fails with writer_fenced. It needs the right `fence`.
+        A data node answers 421 with the addresses of the witnesses.
+      tags: [data]
+      x-role: writer
+      x-served-by: [node, witness]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WriterFenceRequest"}}}
+      responses:
+        "200":
+          description: The primary enforces the fence, and has saved every record before it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriterFenceResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/writer-fence/cursor:
+    get:
+      operationId: confirmWriterFence
+      x-log-path: /v1/logs/{log}/writer-fence/cursor
+      summary: Wait until the primary enforces a writer fence
+      description: A witness calls this on the primary, to complete fenceWriters.
+      tags: [administration]
+      x-role: witness
+      x-served-by: [node]
+      parameters:
+        - {name: epoch, in: query, required: true, schema: {type: integer, format: int64}, description: The epoch of the fence.}
+      responses:
+        "200":
+          description: The cursor of the log's last record, without a token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriterFenceResult"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/changes:
@@ -710,6 +752,7 @@ components:
         term: {type: integer, format: int64}
         time: {type: string, format: date-time, description: "The primary's clock when it sequenced the record."}
         crc32: {type: integer, format: int64, description: "The CRC-32 of the record, as in zlib."}
+        continued: {type: boolean, description: Present if the next record was stored atomically with this one.}
         text: {type: string}
         base64: {type: string, format: byte}
     ProgressLine:
@@ -736,6 +779,20 @@ components:
         bytes: {type: integer, format: int64}
         seconds: {$ref: "#/components/schemas/OptionalSeconds"}
 
+    WriterToken:
+      type: string
+      description: EPOCH-HASH. A later token of the same cluster and log has a higher epoch.
+    WriterFenceRequest:
+      type: object
+      properties:
+        request_id: {type: string, description: A unique string. A retry with the same one returns the same token.}
+        reason: {type: string, description: Kept in the history.}
+    WriterFenceResult:
+      type: object
+      description: The cursor is that of the log's last record, and is absent if the log has never had one.
+      properties:
+        writer_token: {$ref: "#/components/schemas/WriterToken"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
     TrimRequest:
       type: object
       required: [offset]
@@ -744,6 +801,7 @@ components:
         log_kind:
           type: string
           description: Set by `epochlog postgres trim`. Without it, a log of PostgreSQL's WAL can only be trimmed whole.
+        writer_token: {$ref: "#/components/schemas/WriterToken"}
         request_id: {type: string}
         if_epoch: {type: integer, format: int64}
         reason: {type: string}
@@ -756,7 +814,7 @@ components:
           type: string
           enum: [add_standby, remove_standby, resync_standby, add_witness, remove_witness, set_policy, set_member, trim,
                  request_switchover, pause_failover, set_database, revoke, grant_access, revoke_access,
-                 trust_disks, allow_data_loss, trust_offsets,
+                 trust_disks, allow_data_loss, trust_offsets, unfence_writers,
                  set_placement, delete_log, rebalance, drain_node, finalize_upgrade]
         request_id: {type: string, description: A unique string. A retry with the same one is applied once.}
         if_epoch: {type: integer, format: int64, description: Refuse the change unless this is the newest epoch.}

@@ -109,6 +109,8 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		Term   uint64 `json:"term"`
 		Time   string `json:"time"`
 		CRC32  uint32 `json:"crc32"`
+
+		IsContinued bool `json:"continued"`
 	}
 	type clusterRecord = topology.Cluster // Under its own name, it would hide the field Cluster.
 	type configuration struct {
@@ -125,6 +127,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		"Grant": topology.Grant{}, "GrantList": admin.GrantList{}, "GrantedRights": admin.GrantedRights{},
 		"Database": topology.Database{}, "DatabaseStatus": admin.DatabaseStatus{},
 		"WitnessStatus": admin.WitnessStatus{}, "Finding": admin.Finding{}, "CheckReport": admin.CheckReport{},
+		"WriterFenceRequest": admin.WriterFenceRequest{}, "WriterFenceResult": admin.WriterFenceResult{},
 		"Build":         version.Build{},
 		"ProcessStatus": admin.ProcessStatus{}, "Point": ids.Point{}, "SegmentList": admin.SegmentList{}, "Digest": admin.Digest{},
 	}

@@ -146,7 +146,7 @@ type singleRecordSink struct {
 }
 
 func (s *singleRecordSink) Encode(data *wire.ReadData, output io.Writer) error {
-	return visitRecords(data, func(_ ids.Offset, batch *record.Header, content []byte, checksum uint32) error {
+	return visitRecords(data, func(_ ids.Offset, batch *visitedBatch, content []byte, checksum uint32) error {
 		s.isFound = true
 		header := s.writer.Header()
 		header.Set("Content-Type", mediaTypeRecord)
@@ -154,6 +154,9 @@ func (s *singleRecordSink) Encode(data *wire.ReadData, output io.Writer) error {
 		header.Set("Epochlog-Crc32", strconv.FormatUint(uint64(checksum), 10))
 		header.Set("Epochlog-Term", strconv.FormatUint(uint64(batch.Term), 10))
 		header.Set("Epochlog-Time", record.FormatTime(batch.UnixNano))
+		if batch.isContinued {
+			header.Set("Epochlog-Continued", "true")
+		}
 		header.Set("Epochlog-Lag-Records", strconv.FormatUint(data.Lag.Records, 10))
 		header.Set("Epochlog-Lag-Bytes", strconv.FormatUint(data.Lag.Bytes, 10))
 		if seconds := data.Lag.GetSeconds(); seconds != nil {
@@ -179,10 +182,19 @@ func getOptionalOffset(parameters *query, name string) *ids.Offset {
 	return new(ids.Offset(parameters.getUint(name)))
 }
 
+// visitedBatch is the batch of the record that visitRecords has reached.
+type visitedBatch struct {
+	record.Header
+	// isContinued is true if the next record belongs to the same entry.
+	isContinued bool
+}
+
 // visitRecords calls visit for each record in [data.From, data.To), with the CRC-32 for its reader to verify.
 // That is computed before the batch is verified, so the record always has one checksum or the other.
-func visitRecords(data *wire.ReadData, visit func(ids.Offset, *record.Header, []byte, uint32) error) error {
+func visitRecords(data *wire.ReadData, visit func(ids.Offset, *visitedBatch, []byte, uint32) error) error {
 	var checksums []uint32
+	var entryEnds []ids.Offset
+	var visited visitedBatch
 	for batch, err := range record.Batches(data.Batches) {
 		if err != nil {
 			return err
@@ -194,12 +206,18 @@ func visitRecords(data *wire.ReadData, visit func(ids.Offset, *record.Header, []
 		if err := batch.Verify(); err != nil {
 			return err
 		}
+		visited.Header, entryEnds = batch.Header, batch.ListEntryEnds(entryEnds[:0])
+		ends := entryEnds
 		for offset, content := range selectRecords(batch, data) {
+			for len(ends) > 0 && ends[0] <= offset {
+				ends = ends[1:]
+			}
+			visited.isContinued = len(ends) > 0 && offset+1 < ends[0]
 			index := int(offset - max(data.From, batch.Start.Offset))
 			if index >= len(checksums) {
 				return record.ErrCorrupt
 			}
-			if err := visit(offset, &batch.Header, content, checksums[index]); err != nil {
+			if err := visit(offset, &visited, content, checksums[index]); err != nil {
 				return err
 			}
 		}

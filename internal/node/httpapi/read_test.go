@@ -48,14 +48,20 @@ func TestReadStream(t *testing.T) {
 	const ending = `{"type":"progress","next_offset":14,"saved_offset":20,"lag":{"records":5,"bytes":600,"seconds":0.25}}
 {"type":"end","next_offset":14}
 `
-	server.get(t, "/v1/records").requireBody(t, `{"type":"record","offset":11,"term":3,"time":"1970-01-01T00:00:00Z","crc32":4046706491,"base64":"YSIK"}
-{"type":"record","offset":12,"term":3,"time":"1970-01-01T00:00:00Z","crc32":4278190080,"base64":"/w=="}
-{"type":"record","offset":13,"term":3,"time":"1970-01-01T00:00:00Z","crc32":0,"base64":""}
+	server.get(t, "/v1/records").requireBody(t, `{"type":"record","offset":11,"term":3,"time":"1970-01-01T00:00:00Z","continued":true,"crc32":4046706491,"base64":"YSIK"}
+{"type":"record","offset":12,"term":3,"time":"1970-01-01T00:00:00Z","continued":true,"crc32":4278190080,"base64":"/w=="}
+{"type":"record","offset":13,"term":3,"time":"1970-01-01T00:00:00Z","continued":true,"crc32":0,"base64":""}
 `+ending)
-	server.get(t, "/v1/records?encoding=text").requireBody(t, `{"type":"record","offset":11,"term":3,"time":"1970-01-01T00:00:00Z","crc32":4046706491,"text":"a\"\n"}
-{"type":"record","offset":12,"term":3,"time":"1970-01-01T00:00:00Z","crc32":4278190080,"base64":"/w=="}
-{"type":"record","offset":13,"term":3,"time":"1970-01-01T00:00:00Z","crc32":0,"text":""}
+	server.get(t, "/v1/records?encoding=text").requireBody(t, `{"type":"record","offset":11,"term":3,"time":"1970-01-01T00:00:00Z","continued":true,"crc32":4046706491,"text":"a\"\n"}
+{"type":"record","offset":12,"term":3,"time":"1970-01-01T00:00:00Z","continued":true,"crc32":4278190080,"base64":"/w=="}
+{"type":"record","offset":13,"term":3,"time":"1970-01-01T00:00:00Z","continued":true,"crc32":0,"text":""}
 `+ending)
+}
+
+func TestLastRecordOfAnAppendIsNotContinued(t *testing.T) {
+	lines := strings.Split(startReadFixture(t, newReadData(10, 12, "first", "last"), nil).get(t, "/v1/records").body, "\n")
+	require.Equal(t, "whether the lines are continued",
+		[]bool{strings.Contains(lines[0], `"continued":true`), strings.Contains(lines[1], "continued")}, []bool{true, false})
 }
 
 func TestRecordLargerThanChunk(t *testing.T) {

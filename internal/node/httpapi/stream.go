@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"unicode/utf8"
@@ -19,6 +20,7 @@ import (
 
 const (
 	mediaTypeJSONLines = "application/x-ndjson"
+	continuedField     = `,"continued":true`
 	// streamChunkBytes is how much of a record is encoded at once. It is a
 	// multiple of 3, so base64 adds no padding inside a record.
 	streamChunkBytes = 24 << 10
@@ -69,11 +71,16 @@ func (s *recordStream) Encode(data *wire.ReadData, output io.Writer) error {
 	defer streamBuffers.Put(buffer)
 	var batchFields []byte
 	var batchStart ids.Point
-	err := visitRecords(data, func(offset ids.Offset, batch *record.Header, content []byte, checksum uint32) (err error) {
+	err := visitRecords(data, func(offset ids.Offset, batch *visitedBatch, content []byte, checksum uint32) (err error) {
 		if batchFields == nil || batch.Start != batchStart {
 			batchStart, batchFields = batch.Start, fmt.Appendf(batchFields[:0], `,"term":%d,"time":"%s"`, batch.Term, record.FormatTime(batch.UnixNano))
 		}
-		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, checksum, batchFields, content)
+		fields := batchFields
+		if batch.isContinued {
+			batchFields = slices.Grow(batchFields, len(continuedField))
+			fields = append(batchFields, continuedField...) //nolint:gocritic // It uses the spare capacity, and leaves batchFields as it is.
+		}
+		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, checksum, fields, content)
 		return err
 	})
 	if err != nil {

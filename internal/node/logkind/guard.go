@@ -37,6 +37,9 @@ func (g *Guard) ReviewKind(committed topology.LogKind) (mustClassify bool) {
 	return mustClassify
 }
 
+// DropClaim forgets a receiver's claim of the log, which the witnesses can no longer commit.
+func (g *Guard) DropClaim() { g.pending = topology.LogKindUnknown }
+
 // FinishClassification takes the kind that was found in the log.
 func (g *Guard) FinishClassification(committed, found topology.LogKind) {
 	if g.isClassifying = false; committed == topology.LogKindUnknown {
@@ -49,9 +52,9 @@ func (g *Guard) FinishClassification(committed, found topology.LogKind) {
 // The first receiver claims an empty log. From then on other writers are refused,
 // and the receiver waits until the kind is committed. The proposal is valid only
 // in this epoch, so no primary ever inherits WAL without the kind.
-func (g *Guard) CheckWriter(committed, writerKind topology.LogKind, isLogEmpty func() bool) *wire.Error {
+func (g *Guard) CheckWriter(committed, writerKind topology.LogKind, mayHoldWAL func() bool) *wire.Error {
 	isReceiver := writerKind == topology.LogKindPostgres
-	if isReceiver && committed != topology.LogKindPostgres && isLogEmpty() {
+	if isReceiver && committed != topology.LogKindPostgres && mayHoldWAL() {
 		g.pending = topology.LogKindPostgres
 	}
 	switch kind := cmp.Or(g.pending, committed); {

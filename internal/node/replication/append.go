@@ -105,7 +105,7 @@ func (p *primary) mayBeDuplicate(request *Request) bool {
 func (p *primary) sequenceAppend(now time.Time, request *Request) {
 	nextOffset := p.sequencer.getNextOffset()
 	code, storedOffset, isDuplicate := p.sequencer.producers.ClassifyAppend(&request.Append)
-	switch kindRefusal := p.kindGuard.CheckWriter(p.node.GetConfiguration().LogKind, request.LogKind, p.isLogEmpty); {
+	switch kindRefusal := p.kindGuard.CheckWriter(p.node.GetConfiguration().LogKind, request.LogKind, p.mayHoldWAL); {
 	case isDuplicate && (request.ExpectedOffset == wire.AnyOffset || request.ExpectedOffset == storedOffset):
 		p.awaitSaved(request, storedOffset, admission.Ticket{})
 		p.resolveWaiters(now)
@@ -123,7 +123,11 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 	case kindRefusal != nil:
 		p.node.refuseAppend(request, kindRefusal)
 	default:
-		if refusal := p.checkCondition(request); refusal != nil {
+		refusal := p.checkWriterToken(request)
+		if refusal == nil {
+			refusal = p.checkCondition(request)
+		}
+		if refusal != nil {
 			p.refuseWhenConfirmed(now, request, refusal)
 			return
 		}

@@ -17,13 +17,17 @@ func (n *Node) getUntrimmedOffset() ids.Offset {
 	return max(n.getReadableFirst(), n.GetConfiguration().TrimOffset)
 }
 
-func (p *primary) isLogEmpty() bool {
-	return p.sequencer.getNextOffset() <= p.node.getUntrimmedOffset()
+// mayHoldWAL reports whether the log is empty and has no writer fence.
+func (p *primary) mayHoldWAL() bool {
+	return p.sequencer.getNextOffset() <= p.node.getUntrimmedOffset() && !p.node.GetConfiguration().WriterFence.IsSet
 }
 
 // reviewLogKind runs package logkind.
 func (p *primary) reviewLogKind() {
 	node := p.node
+	if node.GetConfiguration().WriterFence.IsSet {
+		p.kindGuard.DropClaim()
+	}
 	if !p.kindGuard.ReviewKind(node.GetConfiguration().LogKind) {
 		return
 	}

@@ -193,7 +193,7 @@ func findWitnessLeader(status *Status) *WitnessStatus {
 	return nil
 }
 
-// SubmitAcrossTrims is Submit, except that the trims which follow change.IfEpoch do not make it fail.
+// SubmitAcrossTrims is Submit, except that the trims and writer fences which follow change.IfEpoch do not make it fail.
 func (c *Client) SubmitAcrossTrims(ctx context.Context, change topology.Change) (*Outcome, error) {
 	for {
 		outcome, err := c.Submit(ctx, change)
@@ -203,7 +203,7 @@ func (c *Client) SubmitAcrossTrims(ctx context.Context, change topology.Change) 
 		history, _ := c.GetHistory(ctx) // Without it, the refusal stands.
 		refusedEpoch := change.IfEpoch
 		for _, entry := range history {
-			if entry.Change.IfEpoch == change.IfEpoch && entry.Change.Kind == topology.KindTrim {
+			if entry.Change.IfEpoch == change.IfEpoch && (entry.Change.Kind == topology.KindTrim || entry.Change.Kind == topology.KindFenceWriters) {
 				change.IfEpoch = entry.Epoch
 			}
 		}

@@ -112,6 +112,8 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 		plan.describeGrants()
 	case topology.KindFinalizeUpgrade:
 		plan.describeFinalization()
+	case topology.KindUnfenceWriters:
+		plan.addRisk("every certificate with the right append can append again, and the writer that has the token is refused")
 	case topology.KindTrustOffsets:
 		plan.addRisk("a writer that still has state from records that were lost can pass a conditional append that names only an offset")
 	case topology.KindPauseFailover:
@@ -121,6 +123,9 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
 		plan.warnOfProtocolMismatch()
 		plan.describeOverride()
+	}
+	if plan.previous.WriterFence.IsSet && plan.next.ForcedTerm != plan.previous.ForcedTerm {
+		plan.addNote("the writer token becomes invalid, so the log takes no append until its application sets a new writer fence")
 	}
 	plan.describeReusedOffsets()
 	plan.describeArchiveChange()

@@ -43,16 +43,19 @@ type TrimRequest struct {
 	Offset  *ids.Offset   `json:"offset"`
 	Request ids.RequestID `json:"request_id,omitempty"`
 	// LogKind is set by `postgres trim`, which has checked Offset against a base backup.
-	LogKind topology.LogKind `json:"log_kind,omitempty"`
-	IfEpoch ids.Epoch        `json:"if_epoch,omitempty"`
-	Reason  string           `json:"reason,omitempty"`
-	DryRun  bool             `json:"dry_run,omitempty"`
+	LogKind     topology.LogKind `json:"log_kind,omitempty"`
+	WriterToken ids.WriterToken  `json:"writer_token,omitzero"`
+	IfEpoch     ids.Epoch        `json:"if_epoch,omitempty"`
+	Reason      string           `json:"reason,omitempty"`
+	DryRun      bool             `json:"dry_run,omitempty"`
 }
 
 // selectEndpoint returns the path that needs the lowest role, and its body.
 func (r ChangeRequest) selectEndpoint() (path string, body any) {
 	if r.Kind == topology.KindTrim && !r.AllowHistoryLoss {
-		return PathTrim, TrimRequest{Offset: &r.Offset, Request: r.Request, IfEpoch: r.IfEpoch, Reason: r.Reason, DryRun: r.DryRun}
+		return PathTrim, TrimRequest{
+			Offset: &r.Offset, Request: r.Request, WriterToken: r.WriterToken, IfEpoch: r.IfEpoch, Reason: r.Reason, DryRun: r.DryRun,
+		}
 	}
 	return PathChanges, r
 }

@@ -189,6 +189,11 @@ func (r *restorer) continueLog(ctx context.Context, first *topology.View, snapsh
 	first.Epoch, first.LogKind = ids.Epoch(continuation.Term), cmp.Or(snapshot.Branch.Kind, first.LogKind)
 	// The archive does not say whether an override had replaced its last record, so an offset cannot stand for that record either.
 	first.ReusedOffset = new(max(snapshot.Last.End.Offset, 1) - 1)
+	if isFenced, err := snapshot.HasWriterFence(ctx); err != nil {
+		return err
+	} else if isFenced && first.LogKind != topology.LogKindPostgres {
+		first.WriterFence = topology.WriterFence{IsSet: true, Epoch: first.Epoch}
+	}
 	if !snapshot.HasSegment() {
 		return nil
 	}

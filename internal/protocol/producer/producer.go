@@ -26,6 +26,9 @@ const maxStalledRequests = 2
 
 // Producer is the state of one writer. It is not safe for concurrent use.
 type Producer struct {
+	// WriterToken goes with every append. It must not change after the first.
+	WriterToken ids.WriterToken
+
 	id           ids.ProducerID
 	lastSequence ids.Sequence
 	// savedOffset is the newest saved offset that the primary has shown.
@@ -162,6 +165,7 @@ func (p *Producer) Next() (wire.Append, bool) {
 		Sequence:        next.sequence,
 		UnresolvedCount: int(next.sequence - p.requests[0].sequence),
 		NotBefore:       next.notBefore,
+		WriterToken:     p.WriterToken,
 		Checksum:        next.checksum,
 		Payload:         next.payload,
 	}
@@ -246,6 +250,9 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 		isRetryable = !answered.mayBeStored
 	case wire.CodeConflict:
 		answered.mayBeStored = answered.mayBeStored && result.Offset <= answered.condition.ExpectedOffset
+	case wire.CodeWriterFenced:
+		// No transmission is stored, and the token stays invalid. One without a token could still arrive after the fence is lifted.
+		answered.mayBeStored = answered.mayBeStored && p.WriterToken.IsZero()
 	}
 	if !isRetryable {
 		answered.isResolved, answered.result, p.lastRefusal = true, result, nil

@@ -102,6 +102,19 @@ func (b Batch) Entries() iter.Seq2[Entry, error] {
 	}
 }
 
+// ListEntryEnds appends to ends the offset after each entry of a verified batch.
+func (b Batch) ListEntryEnds(ends []ids.Offset) []ids.Offset {
+	offset := b.Start.Offset
+	for entry, err := range b.Entries() {
+		if err != nil {
+			break
+		}
+		offset += ids.Offset(entry.RecordCount)
+		ends = append(ends, offset)
+	}
+	return ends
+}
+
 // Records iterates over the offset and data of each record of a verified
 // batch, aliasing its bytes.
 func (b Batch) Records() iter.Seq2[ids.Offset, []byte] {

@@ -27,6 +27,8 @@ type RefusalError struct {
 	Reason string `json:"reason"`
 	// EpochMismatch is true if the only known fault is a stale Change.IfEpoch.
 	EpochMismatch bool `json:"epoch_mismatch,omitempty"`
+	// IsWriterFenced is true if a trim lacks the log's writer token.
+	IsWriterFenced bool `json:"writer_fenced,omitempty"`
 }
 
 // Error implements error.
@@ -48,6 +50,8 @@ var logRules = map[Kind]rule[Configuration]{
 	KindRemoveStandby:     {OriginOperator, removeStandby},
 	KindDeleteLog:         {OriginOperator, deleteLog},
 	KindTrim:              {OriginOperator, trimHistory},
+	KindFenceWriters:      {OriginOperator, fenceWriters},
+	KindUnfenceWriters:    {OriginOperator, unfenceWriters},
 	KindRequestSwitchover: {OriginOperator, requestSwitchover},
 	KindDrainNode:         {OriginOperator, drainNode},
 	KindSetDatabase:       {OriginOperator, setDatabase},
@@ -141,6 +145,7 @@ func Apply(current *View, change Change) (*View, error) {
 	next.IsAdoption = change.Kind == KindAdopt || change.Kind == KindAdoptLogs
 	next.skipLostEpochs(&current.Configuration, change)
 	next.markReusedOffsets(&current.Configuration, change)
+	next.updateWriterFence(&current.Configuration, change)
 	next.markChangedWindows(&current.Configuration)
 	next.carryBaseline(&current.Configuration, change.Kind)
 	next.markRecordVersion()

@@ -39,6 +39,10 @@ const (
 	KindSetMember Kind = "set_member"
 	// KindTrim discards the history before Offset.
 	KindTrim Kind = "trim"
+	// KindFenceWriters makes appends and trims need a new writer token.
+	KindFenceWriters Kind = "fence_writers"
+	// KindUnfenceWriters admits appends and trims without a token again.
+	KindUnfenceWriters Kind = "unfence_writers"
 	// KindRequestSwitchover asks the primary to hand over to Name, or to its
 	// first synchronous standby if Name is empty.
 	KindRequestSwitchover Kind = "request_switchover"
@@ -243,6 +247,8 @@ type Change struct {
 	Database *Database `json:"database,omitempty"`
 	// LogKind, in a trim, is the kind of log for which Offset was computed.
 	LogKind LogKind `json:"log_kind,omitempty"`
+	// WriterToken, in a trim, must be that of the log's WriterFence.
+	WriterToken ids.WriterToken `json:"writer_token,omitzero"`
 	// AllowHistoryLoss lets the change remove the last copy of log that a window or a hold covers.
 	AllowHistoryLoss bool `json:"allow_history_loss,omitempty"`
 	// Copies is the evidence that it does not. A witness sets it, never the operator.

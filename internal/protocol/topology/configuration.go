@@ -36,6 +36,8 @@ type Configuration struct {
 	// Database, if set, makes the primary the receiver of that database's WAL. It is never modified.
 	Database *Database `json:"database,omitempty"`
 	Archive  Archive   `json:"archive,omitzero"`
+	// WriterFence admits appends and trims.
+	WriterFence WriterFence `json:"writer_fence,omitzero"`
 	// TrimOffset is the offset before which the application discarded history.
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// ForcedTrimOffset is the part of that trim which overrides the members' own windows too.

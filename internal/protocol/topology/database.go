@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"reflect"
 	"regexp"
 	"slices"
@@ -78,7 +79,7 @@ func setDatabase(c *Configuration, change Change) error {
 	if c.Database = change.Database; c.Database == nil {
 		return nil
 	}
-	return c.Database.Validate()
+	return cmp.Or(c.checkNoWriterFence(), c.Database.Validate())
 }
 
 // checkRecordLimit refuses a max_record_bytes that cannot hold a page of WAL and its header.

@@ -112,6 +112,10 @@ func summarizeChange(previous, current *View, change Change) string {
 		return fmt.Sprintf("set %s of %s to %s", change.Key, change.Name, strings.TrimSpace(change.Value))
 	case KindTrim:
 		return fmt.Sprintf("trimmed history before offset %d", change.Offset)
+	case KindFenceWriters:
+		return "set a writer fence with token " + current.WriterFence.Token.String()
+	case KindUnfenceWriters:
+		return "lifted the writer fence"
 	case KindSetLogKind:
 		return fmt.Sprintf("set the log's kind to %s", change.LogKind)
 	case KindFinalizeUpgrade:

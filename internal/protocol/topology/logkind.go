@@ -26,7 +26,7 @@ func setLogKind(c *Configuration, change Change) error {
 	if c.LogKind = change.LogKind; c.checkHistoryWindow() != nil {
 		c.Policy.History = HistoryWindow{UntilTrim: true}
 	}
-	return nil
+	return c.checkNoWriterFence()
 }
 
 // checkHistoryWindow refuses a policy that would release WAL by size or age, unless the archive keeps what the backups need.

@@ -249,6 +249,9 @@ func (c *View) FormatPolicyValue(key string) string {
 }
 
 func trimHistory(c *Configuration, change Change) error {
+	if !c.WriterFence.Admits(change.WriterToken) {
+		return &RefusalError{Reason: c.WriterFence.ExplainRefusal(change.WriterToken), IsWriterFenced: true}
+	}
 	if change.Offset <= c.TrimOffset && (!change.AllowHistoryLoss || change.Offset <= c.ForcedTrimOffset) {
 		return ErrAlreadyDone
 	}

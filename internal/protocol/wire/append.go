@@ -15,8 +15,9 @@ const (
 	// and so the offsets that deduplication remembers for it.
 	MaxUnresolvedAppends = 32
 	// AppendFixedBytes is the size of an Append body before its payload, as this build
-	// encodes it. A later build may send more.
+	// encodes one without a writer token. A later build may send more.
 	AppendFixedBytes = minAppendFixedBytes + 2*8
+	writerTokenBytes = 2 * 8
 
 	// The minimums are what clients and nodes without cursor conditions send.
 	minAppendFixedBytes       = 1 + 8 + 16 + 3*8 + 4 + 1
@@ -48,6 +49,8 @@ type Append struct {
 	ExpectedOffset  ids.Offset
 	PreviousTerm    ids.Term
 	PreviousCluster uint64
+	// WriterToken is zero unless the writer has set a fence.
+	WriterToken ids.WriterToken
 	// Checksum is that of Payload, computed when the writer encoded it.
 	Checksum record.Checksum
 	Payload  record.Payload
@@ -65,10 +68,17 @@ func (a *Append) AppendFrame(buffer []byte) []byte {
 
 // AppendPrefix appends the frame up to, but not including, the payload.
 func (a *Append) AppendPrefix(buffer []byte) []byte {
-	buffer = append(appendBinaryHeader(buffer, TypeAppend, AppendFixedBytes, len(a.Payload), a.Log), a.Producer[:]...)
+	fixedBytes := AppendFixedBytes
+	if !a.WriterToken.IsZero() {
+		fixedBytes += writerTokenBytes
+	}
+	buffer = append(appendBinaryHeader(buffer, TypeAppend, fixedBytes, len(a.Payload), a.Log), a.Producer[:]...)
 	buffer = appendFields(buffer, uint64(a.Sequence), uint64(a.NotBefore), uint64(a.ExpectedOffset))
 	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(a.Checksum)), byte(min(a.UnresolvedCount, math.MaxUint8)))
-	return appendFields(buffer, uint64(a.PreviousTerm), a.PreviousCluster)
+	if buffer = appendFields(buffer, uint64(a.PreviousTerm), a.PreviousCluster); a.WriterToken.IsZero() {
+		return buffer
+	}
+	return appendFields(buffer, uint64(a.WriterToken.Epoch), a.WriterToken.Hash)
 }
 
 // ParseAppend decodes an Append that aliases body. It does not validate the
@@ -85,6 +95,7 @@ func ParseAppend(body []byte) (Append, error) {
 		UnresolvedCount: int(fields.ReadUint8()),
 		PreviousTerm:    ids.Term(fields.ReadUint64()),
 		PreviousCluster: fields.ReadUint64(),
+		WriterToken:     ids.WriterToken{Epoch: ids.Epoch(fields.ReadUint64()), Hash: fields.ReadUint64()},
 		Payload:         payload,
 	}, err
 }

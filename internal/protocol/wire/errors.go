@@ -71,13 +71,15 @@ const (
 	CodeLogDeleted
 	// CodeWrongLog: the cursor belongs to another log.
 	CodeWrongLog
+	// CodeWriterFenced: the append or trim lacks the token of the log's writer fence, or has one that is not valid.
+	CodeWriterFenced
 )
 
 var codeNames = [...]string{
 	"ok", "deposed", "not_primary", "unavailable", "overloaded", "disk_full", "too_large", "conflict",
 	"out_of_order", "expired", "stale_sequence", "out_of_range", "released", "damaged", "lagging",
 	"diverged", "removed", "malformed", "forbidden", "wrong_cluster", "incompatible", "internal",
-	"checksum_mismatch", "unknown_log", "wrong_kind", "no_replica", "log_deleted", "wrong_log",
+	"checksum_mismatch", "unknown_log", "wrong_kind", "no_replica", "log_deleted", "wrong_log", "writer_fenced",
 }
 
 // String returns the code's name, as used in HTTP replies and metric labels.

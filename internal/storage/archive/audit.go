@@ -49,6 +49,7 @@ type suspectCheck struct {
 
 func (u *Uploader) isAuditDue(task *Task) bool {
 	return task.ForcesAudit || !u.isSurveyed || u.branch != task.Branch.getName() || !u.description.isEqual(&task.Description) ||
+		u.hasStoredFence != task.WriterFence.IsSet ||
 		u.audit.isUrgent || len(u.audit.unchecked) > 0 || !slices.Equal(u.audit.ordered, task.Suspects) ||
 		!u.isDeferred(task) && task.Now.Sub(u.audit.auditedAt).Abs() >= task.AuditInterval
 }
@@ -72,7 +73,7 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 	}
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{
 		u.storeDescription, u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments,
-		u.checkSuspects, followAncestor, u.shrinkGaps, storeTrim,
+		u.checkSuspects, followAncestor, u.shrinkGaps, u.storeFence, storeTrim,
 	} {
 		stepError := step(ctx, l, source, task)
 		if _, isWriteError := errors.AsType[documentWriteError](stepError); isWriteError || errors.Is(stepError, ErrFull) { // Expiry and the holds of lost log need the remaining steps.

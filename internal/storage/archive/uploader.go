@@ -51,6 +51,8 @@ type Task struct {
 	ReleaseEpoch ids.Epoch
 	// NodeTrimOffset is the TrimOffset of the configuration. Only that of Branch hides archived records.
 	NodeTrimOffset ids.Offset
+	// WriterFence is that of the configuration.
+	WriterFence topology.WriterFence
 	// ForcedTerm is the last term that an override began, or 0.
 	ForcedTerm ids.Term
 	// MaxAge, if positive, expires the segments that are older and end by KeepFrom.
@@ -100,6 +102,8 @@ type Uploader struct {
 	cancellations []string
 	// branch is the last that was stored.
 	branch branchName
+	// hasStoredFence is the last Task.WriterFence.IsSet that was compared with the store.
+	hasStoredFence bool
 	// description is the last that was compared with the store, and catalogEntry the entry that has it, if any.
 	description  Description
 	catalogEntry CatalogEntry

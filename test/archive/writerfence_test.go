@@ -1,0 +1,29 @@
+package archive
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestRestoredLogKeepsItsWriterFence(t *testing.T) {
+	f, fenced, lifted := startWithDirectory(t, newTopology()), prepareRestore(t), prepareRestore(t)
+	f.appendRecords(1)
+	token := strings.TrimSpace(f.MustRun("", "writer", "fence"))
+	f.MustRun(f.formatRecords(1, 2), "append", "--writer-token", token)
+	f.end++
+	f.awaitArchived()
+	fenced.run(0, "", "", "init", "topology.toml", "--from-archive", f.url)
+	f.MustRun("", "writer", "unfence", "--yes")
+	f.appendRecords(1)
+	f.awaitArchived()
+	lifted.run(0, "", "", "init", "topology.toml", "--from-archive", f.url)
+
+	fenced.startProcesses()
+	fenced.run(0, "", "", "read", "--include-archive")
+	fenced.run(3, "invalidated every token", "stale\n", "append", "--writer-token", token)
+	fenced.run(3, "invalidated every token", "stale\n", "append")
+	token = strings.TrimSpace(fenced.run(0, "", "", "writer", "fence"))
+	fenced.run(0, "2", "new\n", "append", "--writer-token", token)
+	lifted.startProcesses()
+	lifted.run(0, "3", "new\n", "append")
+}
