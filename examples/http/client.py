@@ -114,7 +114,7 @@ class Client:
                             if zlib.crc32(record) != line["crc32"]:
                                 failure = {"code": "damaged", "message": f"record {line['offset']} does not match its crc32"}
                                 break
-                            after = f"{line['offset']}:{line['term']}:{response.headers['Epochlog-Cluster']}"
+                            after = line["cursor"]
                             yield after, record
                         deadline = time.monotonic() + self._timeout_seconds
             except TRANSPORT_ERRORS as error:

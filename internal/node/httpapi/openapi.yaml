@@ -171,6 +171,7 @@ paths:
           description: The record.
           headers:
             Epochlog-Crc32: {schema: {type: integer, format: int64}, description: "The CRC-32 of the record, as in zlib."}
+            Epochlog-Cursor: {schema: {$ref: "#/components/schemas/Cursor"}}
             Epochlog-Term: {schema: {type: integer}}
             Epochlog-Time: {schema: {type: string, format: date-time}}
             Epochlog-Lag-Records: {schema: {type: integer}}
@@ -703,10 +704,11 @@ components:
         saved_offset: {$ref: "#/components/schemas/Offset"}
     RecordLine:
       type: object
-      required: [type, offset, term]
+      required: [type, offset, cursor, term]
       properties:
         type: {type: string, enum: [record]}
         offset: {$ref: "#/components/schemas/Offset"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
         term: {type: integer, format: int64}
         time: {type: string, format: date-time, description: "The primary's clock when it sequenced the record."}
         crc32: {type: integer, format: int64, description: "The CRC-32 of the record, as in zlib."}

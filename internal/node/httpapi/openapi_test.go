@@ -106,6 +106,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		jsonRecord
 		Type   string `json:"type"`
 		Offset uint64 `json:"offset"`
+		Cursor string `json:"cursor"`
 		Term   uint64 `json:"term"`
 		Time   string `json:"time"`
 		CRC32  uint32 `json:"crc32"`

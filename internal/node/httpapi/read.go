@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"iter"
@@ -71,7 +72,7 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 	}
 
 	writer.Header().Set("Epochlog-Cluster", a.formatCursorSuffix())
-	stream := &recordStream{responseSender: responseSender{writer}, prefersText: encoding == "text"}
+	stream := &recordStream{responseSender: responseSender{writer}, prefersText: encoding == "text", cursorSuffix: a.formatCursorSuffix()}
 	err := a.readRecords(request, message, stream)
 	switch {
 	case err == nil:
@@ -98,6 +99,10 @@ func (a *nodeAPI) readRecords(request *http.Request, message wire.ReadRequest, s
 func (a *nodeAPI) formatCursorSuffix() string {
 	cursor := wire.Cursor{Term: 1, Cluster: a.process.Cluster}.InLog(a.node.GetLogID(), a.logName)
 	return strings.TrimPrefix(cursor.String(), firstCursorPrefix)
+}
+
+func formatCursor(offset ids.Offset, term ids.Term, suffix string) string {
+	return fmt.Sprintf("%d:%d:%s", offset, term, suffix)
 }
 
 // getPreviousCluster parses a result of formatCursorSuffix, which must be that of this log.
@@ -127,7 +132,7 @@ func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Req
 	}
 	message.From, message.Count, message.RequiresRecord = &offset, 1, true
 
-	sink := &singleRecordSink{responseSender: responseSender{writer}}
+	sink := &singleRecordSink{responseSender: responseSender{writer}, cursorSuffix: a.formatCursorSuffix()}
 	err = a.readRecords(request, message, sink)
 	switch {
 	case sink.isFound:
@@ -142,16 +147,18 @@ func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Req
 // singleRecordSink is the wire.ReadSink that makes one record the response body.
 type singleRecordSink struct {
 	responseSender
-	isFound bool
+	cursorSuffix string
+	isFound      bool
 }
 
 func (s *singleRecordSink) Encode(data *wire.ReadData, output io.Writer) error {
-	return visitRecords(data, func(_ ids.Offset, batch *record.Header, content []byte, checksum uint32) error {
+	return visitRecords(data, func(offset ids.Offset, batch *record.Header, content []byte, checksum uint32) error {
 		s.isFound = true
 		header := s.writer.Header()
 		header.Set("Content-Type", mediaTypeRecord)
 		header.Set("Content-Length", strconv.Itoa(len(content)))
 		header.Set("Epochlog-Crc32", strconv.FormatUint(uint64(checksum), 10))
+		header.Set("Epochlog-Cursor", formatCursor(offset, batch.Term, s.cursorSuffix))
 		header.Set("Epochlog-Term", strconv.FormatUint(uint64(batch.Term), 10))
 		header.Set("Epochlog-Time", record.FormatTime(batch.UnixNano))
 		header.Set("Epochlog-Lag-Records", strconv.FormatUint(data.Lag.Records, 10))

@@ -48,14 +48,32 @@ func TestReadStream(t *testing.T) {
 	const ending = `{"type":"progress","next_offset":14,"saved_offset":20,"lag":{"records":5,"bytes":600,"seconds":0.25}}
 {"type":"end","next_offset":14}
 `
-	server.get(t, "/v1/records").requireBody(t, `{"type":"record","offset":11,"term":3,"time":"1970-01-01T00:00:00Z","crc32":4046706491,"base64":"YSIK"}
-{"type":"record","offset":12,"term":3,"time":"1970-01-01T00:00:00Z","crc32":4278190080,"base64":"/w=="}
-{"type":"record","offset":13,"term":3,"time":"1970-01-01T00:00:00Z","crc32":0,"base64":""}
-`+ending)
-	server.get(t, "/v1/records?encoding=text").requireBody(t, `{"type":"record","offset":11,"term":3,"time":"1970-01-01T00:00:00Z","crc32":4046706491,"text":"a\"\n"}
-{"type":"record","offset":12,"term":3,"time":"1970-01-01T00:00:00Z","crc32":4278190080,"base64":"/w=="}
-{"type":"record","offset":13,"term":3,"time":"1970-01-01T00:00:00Z","crc32":0,"text":""}
-`+ending)
+	addCluster := strings.NewReplacer("CLUSTER", string(server.writer.GetIdentity().Cluster)).Replace
+	server.get(t, "/v1/records").requireBody(t, addCluster(`{"type":"record","offset":11,"cursor":"11:3:CLUSTER","term":3,"time":"1970-01-01T00:00:00Z","crc32":4046706491,"base64":"YSIK"}
+{"type":"record","offset":12,"cursor":"12:3:CLUSTER","term":3,"time":"1970-01-01T00:00:00Z","crc32":4278190080,"base64":"/w=="}
+{"type":"record","offset":13,"cursor":"13:3:CLUSTER","term":3,"time":"1970-01-01T00:00:00Z","crc32":0,"base64":""}
+`+ending))
+	server.get(t, "/v1/records?encoding=text").requireBody(t, addCluster(`{"type":"record","offset":11,"cursor":"11:3:CLUSTER","term":3,"time":"1970-01-01T00:00:00Z","crc32":4046706491,"text":"a\"\n"}
+{"type":"record","offset":12,"cursor":"12:3:CLUSTER","term":3,"time":"1970-01-01T00:00:00Z","crc32":4278190080,"base64":"/w=="}
+{"type":"record","offset":13,"cursor":"13:3:CLUSTER","term":3,"time":"1970-01-01T00:00:00Z","crc32":0,"text":""}
+`+ending))
+}
+
+func TestRecordHasCursorThatResumesRead(t *testing.T) {
+	requests := make(chan wire.ReadRequest, 2)
+	server := startFixture(t, &fakeNode{onRead: func(_ context.Context, request wire.ReadRequest, deliver func(*wire.ReadData) error) error {
+		requests <- request
+		return deliver(newReadData(10, 11, "a"))
+	}})
+	cursor := server.get(t, "/v1/records/10").header.Get("Epochlog-Cursor")
+	<-requests
+	if response := server.get(t, "/v1/records?after="+cursor); len(requests) == 0 {
+		t.Fatalf("cursor %q was refused: %s", cursor, response.body)
+	}
+	expected := wire.ReadRequest{From: new(ids.Offset(11)), PreviousTerm: 3, PreviousCluster: server.writer.GetIdentity().Cluster}
+	if actual := <-requests; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("request is %+v, expected %+v", actual, expected)
+	}
 }
 
 func TestRecordLargerThanChunk(t *testing.T) {

@@ -58,8 +58,10 @@ func (r responseSender) Send(piece []byte) error {
 type recordStream struct {
 	responseSender
 	prefersText bool
-	started     bool
-	nextOffset  ids.Offset
+	// cursorSuffix is the result of formatCursorSuffix.
+	cursorSuffix string
+	started      bool
+	nextOffset   ids.Offset
 }
 
 // Encode writes the records of data, then a progress line.
@@ -71,7 +73,8 @@ func (s *recordStream) Encode(data *wire.ReadData, output io.Writer) error {
 	var batchStart ids.Point
 	err := visitRecords(data, func(offset ids.Offset, batch *record.Header, content []byte, checksum uint32) (err error) {
 		if batchFields == nil || batch.Start != batchStart {
-			batchStart, batchFields = batch.Start, fmt.Appendf(batchFields[:0], `,"term":%d,"time":"%s"`, batch.Term, record.FormatTime(batch.UnixNano))
+			batchStart, batchFields = batch.Start, fmt.Appendf(batchFields[:0], `:%d:%s","term":%[1]d,"time":"%[3]s"`,
+				batch.Term, s.cursorSuffix, record.FormatTime(batch.UnixNano))
 		}
 		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, checksum, batchFields, content)
 		return err
@@ -104,9 +107,10 @@ func (s *recordStream) writeFinalLine(line finalLine) {
 	_ = s.Send(encodeLine(line)) // A failure here cannot be reported.
 }
 
-// writeRecord returns buffer, which may have grown.
+// writeRecord returns buffer, which may have grown. batchFields continues the line after the offset of its cursor.
 func (s *recordStream) writeRecord(output io.Writer, buffer []byte, offset ids.Offset, checksum uint32, batchFields, content []byte) ([]byte, error) {
 	buffer = strconv.AppendUint(append(buffer, `{"type":"record","offset":`...), uint64(offset), 10)
+	buffer = strconv.AppendUint(append(buffer, `,"cursor":"`...), uint64(offset), 10)
 	buffer = strconv.AppendUint(append(append(buffer, batchFields...), `,"crc32":`...), uint64(checksum), 10)
 	field, appendChunk := `,"base64":"`, appendBase64Chunk
 	if s.prefersText && utf8.Valid(content) {
