@@ -122,8 +122,8 @@ paths:
         - {name: follow, in: query, schema: {type: boolean}, description: Wait for new records instead of ending at the saved offset.}
         - name: encoding
           in: query
-          schema: {type: string, enum: [base64, text], default: base64}
-          description: With text, a record that is valid UTF-8 has the field text, and any other has base64.
+          schema: {type: string, enum: [base64, text, binary], default: base64}
+          description: With text, a record that is valid UTF-8 has the field text, and any other has base64. With binary, the response is application/vnd.epochlog.stream.
         - name: since
           in: query
           schema: {type: string}
@@ -151,6 +151,13 @@ paths:
                   - $ref: "#/components/schemas/RecordLine"
                   - $ref: "#/components/schemas/ProgressLine"
                   - $ref: "#/components/schemas/FinalLine"
+            application/vnd.epochlog.stream:
+              schema:
+                type: string
+                format: binary
+                description: |
+                  Frames, each a big-endian 32-bit length and that many bytes. A frame is a record, unless the highest bit of
+                  its length is set. It then holds a RecordsLine, a ProgressLine or a FinalLine.
         default: {$ref: "#/components/responses/Error"}
 
   /v1/records/{offset}:
@@ -714,6 +721,17 @@ components:
         crc32: {type: integer, format: int64, description: "The CRC-32 of the record, as in zlib."}
         text: {type: string}
         base64: {type: string, format: byte}
+    RecordsLine:
+      type: object
+      description: Precedes count record frames of a binary stream.
+      required: [type, offset, count, cursor, time, crc32]
+      properties:
+        type: {type: string, enum: [records]}
+        offset: {$ref: "#/components/schemas/Offset"}
+        count: {type: integer, minimum: 1}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        time: {type: string, format: date-time}
+        crc32: {type: integer, format: int64, description: "The CRC-32 of those frames, lengths included."}
     ProgressLine:
       type: object
       description: Sent first, after each group of records, and twice a second on an idle stream.

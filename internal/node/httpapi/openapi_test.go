@@ -118,7 +118,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 	}
 	values := map[string]any{
 		"Error": Error{}, "Endpoint": wire.Endpoint{}, "AppendResponse": appendResponse{}, "Bounds": wire.Bounds{},
-		"RecordLine": recordLine{}, "ProgressLine": progressLine{}, "FinalLine": finalLine{}, "Lag": lagReport{},
+		"RecordLine": recordLine{}, "RecordsLine": recordsLine{}, "ProgressLine": progressLine{}, "FinalLine": finalLine{}, "Lag": lagReport{},
 		"TrimRequest": admin.TrimRequest{}, "ChangeRequest": admin.ChangeRequest{}, "ChangeOutcome": admin.Outcome{},
 		"HistoryEntry": topology.HistoryEntry{}, "Configuration": configuration{}, "Member": topology.Member{},
 		"Witness": topology.Witness{}, "Revocation": topology.Revocation{}, "Status": admin.Status{}, "MemberStatus": admin.MemberStatus{},

@@ -64,15 +64,18 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 		parameters.recordError("query parameter count is 0, expected a positive integer")
 	}
 	encoding := parameters.getString("encoding")
-	if parameters.has("encoding") && encoding != "base64" && encoding != "text" {
-		parameters.recordError("query parameter encoding is %q, expected base64 or text", encoding)
+	if parameters.has("encoding") && encoding != "base64" && encoding != "text" && encoding != "binary" {
+		parameters.recordError("query parameter encoding is %q, expected base64, text or binary", encoding)
 	}
 	if parameters.err != nil {
 		return parameters.err
 	}
 
 	writer.Header().Set("Epochlog-Cluster", a.formatCursorSuffix())
-	stream := &recordStream{responseSender: responseSender{writer}, prefersText: encoding == "text", cursorSuffix: a.formatCursorSuffix()}
+	stream := &recordStream{
+		responseSender: responseSender{writer}, cursorSuffix: a.formatCursorSuffix(),
+		prefersText: encoding == "text", isBinary: encoding == "binary",
+	}
 	err := a.readRecords(request, message, stream)
 	switch {
 	case err == nil:

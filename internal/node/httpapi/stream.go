@@ -53,11 +53,11 @@ func (r responseSender) Send(piece []byte) error {
 	return http.NewResponseController(r.writer).Flush()
 }
 
-// recordStream is the wire.ReadSink that encodes a read as JSON lines, in memory
+// recordStream is the wire.ReadSink that encodes a read as JSON lines or binary frames, in memory
 // that does not depend on the size of a record.
 type recordStream struct {
 	responseSender
-	prefersText bool
+	prefersText, isBinary bool
 	// cursorSuffix is the result of formatCursorSuffix.
 	cursorSuffix string
 	started      bool
@@ -67,11 +67,31 @@ type recordStream struct {
 // Encode writes the records of data, then a progress line.
 func (s *recordStream) Encode(data *wire.ReadData, output io.Writer) error {
 	s.startResponse()
+	writeRecords := s.writeRecordLines
+	if s.isBinary {
+		writeRecords = s.writeBinaryRecords
+	}
+	if err := writeRecords(data, output); err != nil {
+		return err
+	}
+	s.nextOffset = data.To
+	_, err := output.Write(s.encodeControl(progressLine{Type: "progress", NextOffset: data.To, SavedOffset: data.SavedOffset, Lag: newLagReport(data.Lag)}))
+	return err
+}
+
+func (s *recordStream) encodeControl(line any) []byte {
+	if s.isBinary {
+		return encodeControlFrame(line)
+	}
+	return encodeLine(line)
+}
+
+func (s *recordStream) writeRecordLines(data *wire.ReadData, output io.Writer) error {
 	buffer := streamBuffers.Get().(*[]byte)
 	defer streamBuffers.Put(buffer)
 	var batchFields []byte
 	var batchStart ids.Point
-	err := visitRecords(data, func(offset ids.Offset, batch *record.Header, content []byte, checksum uint32) (err error) {
+	return visitRecords(data, func(offset ids.Offset, batch *record.Header, content []byte, checksum uint32) (err error) {
 		if batchFields == nil || batch.Start != batchStart {
 			batchStart, batchFields = batch.Start, fmt.Appendf(batchFields[:0], `:%d:%s","term":%[1]d,"time":"%[3]s"`,
 				batch.Term, s.cursorSuffix, record.FormatTime(batch.UnixNano))
@@ -79,18 +99,16 @@ func (s *recordStream) Encode(data *wire.ReadData, output io.Writer) error {
 		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, checksum, batchFields, content)
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	s.nextOffset = data.To
-	_, err = output.Write(encodeLine(progressLine{Type: "progress", NextOffset: data.To, SavedOffset: data.SavedOffset, Lag: newLagReport(data.Lag)}))
-	return err
 }
 
 func (s *recordStream) startResponse() {
 	if !s.started {
 		s.started = true
-		s.writer.Header().Set("Content-Type", mediaTypeJSONLines)
+		mediaType := mediaTypeJSONLines
+		if s.isBinary {
+			mediaType = mediaTypeBinaryStream
+		}
+		s.writer.Header().Set("Content-Type", mediaType)
 	}
 }
 
@@ -104,7 +122,7 @@ func (s *recordStream) writeFailure(err error) {
 func (s *recordStream) writeFinalLine(line finalLine) {
 	s.startResponse()
 	line.NextOffset = s.nextOffset
-	_ = s.Send(encodeLine(line)) // A failure here cannot be reported.
+	_ = s.Send(s.encodeControl(line)) // A failure here cannot be reported.
 }
 
 // writeRecord returns buffer, which may have grown. batchFields continues the line after the offset of its cursor.
