@@ -36,6 +36,8 @@ var (
 	ErrLogDeleted error = wire.NewError(wire.CodeLogDeleted, "the log was deleted")
 	// ErrWrongLog means that a Cursor belongs to another log, which may be a deleted one of the same name.
 	ErrWrongLog error = wire.NewError(wire.CodeWrongLog, "the cursor belongs to another log")
+	// ErrUnknownConsumer means that the log has no consumer of that name, or that it was reset since it was resumed.
+	ErrUnknownConsumer error = wire.NewError(wire.CodeUnknownConsumer, "the log has no consumer of that name")
 	// ErrConflict means that the log did not end at the expected offset. The
 	// error is a [*ConflictError].
 	ErrConflict error = wire.NewError(wire.CodeConflict, "the log does not end at the expected offset")

@@ -10,6 +10,8 @@ import (
 // group is what a Client shares with its handles: one connection to each node, and one mutex.
 // Its work lists keep the cost of an event independent of the number of handles.
 type group struct {
+	// commitLinks is nil until a consumer commits.
+	commitLinks map[Endpoint]*commitLink
 	// groupLifetime ends when the owner is closed.
 	groupLifetime    context.Context //nolint:containedctx // It bounds read streams, which outlive any one call.
 	endGroupLifetime context.CancelFunc

@@ -30,7 +30,7 @@ const (
 )
 
 // Trim discards the records before offset, which must not exceed the saved
-// offset. They stop being readable, and nodes delete them once every standby
+// offset. They stop being readable, unless a consumer holds them, and nodes delete them once every standby
 // has them. Repeating a trim is safe. It requires the admin role or, if the
 // cluster's policy is history_until_trim, the writer role.
 //

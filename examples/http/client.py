@@ -4,11 +4,15 @@
     python3 client.py append CONTEXT_FILE < lines.txt
     python3 client.py follow CONTEXT_FILE 0 COUNT
     python3 client.py follow CONTEXT_FILE @CURSOR_FILE COUNT
+    python3 client.py consume CONTEXT_FILE CONSUMER COUNT
 
 Appends are stored once, and a follower sees each record once, through any failover.
 
 A follower starts at offset 0, or resumes after the cursor that it keeps in CURSOR_FILE. It cannot resume at
 an offset: a failover with data loss reuses offsets, and only a cursor detects that.
+
+A consumer, which `epochlog consumer create` has registered, leaves its cursor to the cluster. The nodes keep the
+records after its last commit, even through a trim. If it is killed, it gets those again.
 """
 
 import base64
@@ -21,8 +25,8 @@ import sys
 import time
 import tomllib
 import zlib
-from collections.abc import Iterator, Sequence
-from contextlib import closing
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, suppress
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -30,6 +34,7 @@ from urllib.parse import quote
 
 SOCKET_TIMEOUT_SECONDS = 5.0
 RETRY_INTERVAL_SECONDS = 0.1
+COMMIT_INTERVAL_SECONDS = 1.0
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
 RETRYABLE_CODES = {"not_primary", "unavailable", "overloaded", "deposed", "timeout", "removed", "lagging", "damaged"}
 
@@ -51,6 +56,7 @@ class Client:
         self._tls = ssl.create_default_context(cafile=files["authority"])
         self._tls.load_cert_chain(files["certificate"], files["key"])
         self._addresses: list[str] = [node["address"] for node in context["nodes"]]
+        self._witness_addresses: list[str] = [witness["address"] for witness in context.get("witnesses", [])]
         self._timeout_seconds = timeout_seconds
         self._connection = self._create_connection()
         self._producer: str | None = None
@@ -92,8 +98,28 @@ class Client:
             self._select_next_node(reply.get("primary", {}).get("address"))
         raise UnknownOutcomeError(failure) if may_be_stored else RefusedError(failure)
 
-    def follow_records(self, after: str | None, max_lag: str = "5s") -> Iterator[tuple[str, bytes]]:
-        """Yield (cursor, record) after a cursor, or from offset 0, moving to another node when one fails or lags."""
+    def call_consumer(self, name: str, action: str, body: dict[str, Any] | None = None) -> dict[str, Any]:
+        """Send "resume" or "commit" to the primary, and return the consumer. Both are safe to repeat."""
+        encoded = b"" if body is None else json.dumps(body).encode()
+        deadline = time.monotonic() + self._timeout_seconds
+        while True:
+            try:
+                reply = self._post(f"/v1/consumers/{quote(name, safe='')}/{action}", encoded, "application/json")
+            except TRANSPORT_ERRORS as error:
+                reply = {"code": "unavailable", "message": repr(error)}
+            if "code" not in reply:
+                return dict(reply["consumer"])
+            if reply["code"] not in RETRYABLE_CODES:
+                raise RefusedError(reply["message"])
+            if time.monotonic() > deadline:
+                raise UnknownOutcomeError(reply["message"])
+            self._select_next_node(reply.get("primary", {}).get("address"))
+
+    def follow_records(self, after: str | None, on_progress: Callable[[], None] = lambda: None, max_lag: str = "5s") -> Iterator[tuple[str, bytes]]:
+        """Yield (cursor, record) after a cursor, or from offset 0, moving to another node when one fails or lags.
+
+        It calls on_progress after each group of records, and twice a second while there is none.
+        """
         deadline = time.monotonic() + self._timeout_seconds
         while True:
             failure: dict[str, Any] = {"code": "unavailable", "message": "the stream was interrupted"}
@@ -116,6 +142,8 @@ class Client:
                                 break
                             after = line["cursor"]
                             yield after, record
+                        else:
+                            on_progress()
                         deadline = time.monotonic() + self._timeout_seconds
             except TRANSPORT_ERRORS as error:
                 failure["message"] = repr(error)
@@ -124,20 +152,34 @@ class Client:
                 raise RefusedError(failure["message"])
             self._select_next_node(None)
 
-    def _create_connection(self) -> http.client.HTTPSConnection:
-        return http.client.HTTPSConnection(self._addresses[0], context=self._tls, timeout=SOCKET_TIMEOUT_SECONDS)
+    def _create_connection(self, address: str | None = None) -> http.client.HTTPSConnection:
+        return http.client.HTTPSConnection(address or self._addresses[0], context=self._tls, timeout=SOCKET_TIMEOUT_SECONDS)
+
+    def _refresh_addresses(self) -> None:
+        """Ask one witness for the nodes, since those of the context file may all have retired."""
+        if not self._witness_addresses:
+            return
+        self._witness_addresses.append(self._witness_addresses.pop(0))
+        with suppress(*TRANSPORT_ERRORS), closing(self._create_connection(self._witness_addresses[0])) as connection:
+            connection.request("GET", "/v1/configuration")
+            configuration = json.load(connection.getresponse())
+            if current := [member["address"] for member in configuration.get("members", [])]:
+                self._addresses = [address for address in dict.fromkeys(self._addresses + current) if address in current]
+                self._witness_addresses = list(dict.fromkeys(self._witness_addresses + [witness["address"] for witness in configuration["witnesses"]]))
 
     def _select_next_node(self, preferred_address: str | None) -> None:
         time.sleep(RETRY_INTERVAL_SECONDS)
         self._addresses.append(self._addresses.pop(0))
-        if preferred_address is not None:
+        if preferred_address is None:
+            self._refresh_addresses()
+        else:
             self._addresses = [preferred_address, *(address for address in self._addresses if address != preferred_address)]
         self._connection.close()
         self._connection = self._create_connection()
 
-    def _post(self, path: str, body: bytes) -> dict[str, Any]:
+    def _post(self, path: str, body: bytes, content_type: str = "application/vnd.epochlog.records") -> dict[str, Any]:
         digest = base64.b64encode(hashlib.sha256(body).digest()).decode()
-        headers = {"Content-Type": "application/vnd.epochlog.records", "Content-Digest": f"sha-256=:{digest}:"}
+        headers = {"Content-Type": content_type, "Content-Digest": f"sha-256=:{digest}:"}
         self._connection.request("POST", path, body, headers)
         reply: dict[str, Any] = json.load(self._connection.getresponse())
         return reply
@@ -155,6 +197,25 @@ def print_records(client: Client, cursor_path: Path | None, count: int) -> None:
             temporary_path.replace(cursor_path)
 
 
+def consume_records(client: Client, name: str, count: int) -> None:
+    """Print count records after the consumer's cursor, and commit once a second and at the end."""
+    consumer = client.call_consumer(name, "resume")
+    committed = printed = consumer.get("cursor")
+    committed_at = time.monotonic()
+
+    def commit_printed(min_interval_seconds: float = COMMIT_INTERVAL_SECONDS) -> None:
+        nonlocal committed, committed_at
+        if printed != committed and time.monotonic() - committed_at >= min_interval_seconds:
+            client.call_consumer(name, "commit", {"id": consumer["id"], "cursor": printed})
+            committed, committed_at = printed, time.monotonic()
+
+    for cursor, record in islice(client.follow_records(committed, commit_printed), count):
+        sys.stdout.buffer.write(record + b"\n")
+        sys.stdout.buffer.flush()
+        printed = cursor
+    commit_printed(0)
+
+
 def main() -> None:
     match sys.argv[1:]:
         case ["append", context_path]:
@@ -165,6 +226,8 @@ def main() -> None:
             print_records(Client(Path(context_path)), None, int(count))
         case ["follow", context_path, start, count] if start.startswith("@"):
             print_records(Client(Path(context_path)), Path(start[1:]), int(count))
+        case ["consume", context_path, name, count]:
+            consume_records(Client(Path(context_path)), name, int(count))
         case _:
             sys.exit(__doc__)
 

@@ -32,6 +32,7 @@ func withOutcomeStatus(err error) error {
 	for _, refusal := range []error{
 		client.ErrRefused, client.ErrReleased, client.ErrOutOfRange, client.ErrLagging,
 		client.ErrUnavailable, client.ErrForbidden, client.ErrRemoved, client.ErrUnknownLog, client.ErrLogDeleted,
+		client.ErrUnknownConsumer,
 	} {
 		if errors.Is(err, refusal) {
 			return withExitStatus(exitRefused, err)

@@ -52,6 +52,9 @@ func (s *frameScanner) scanBatch(batch record.Batch) error {
 		if err != nil {
 			return err
 		}
+		if entry.IsConsumerPiece() {
+			continue
+		}
 		sizes := s.frameSizes[entry.Producer]
 		if hasEmbeddedFrame(&entry, sizes) {
 			s.suspects = append(s.suspects, suspectAppend{Offset: offset, RecordCount: entry.RecordCount})

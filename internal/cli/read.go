@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/cli/framing"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -20,6 +22,7 @@ const readOutputBytes = 256 << 10
 
 func newReadCommand() *cobra.Command {
 	var options client.ReadOptions
+	var consumerName string
 	format, maxLag, timeout := framing.Lines, units.Duration(0), units.Duration(10*time.Second)
 	command := &cobra.Command{
 		Use:   "read",
@@ -35,11 +38,16 @@ a certificate or its role is refused.
 
 To resume a consumer, read with --json, store the cursor of the last record that
 it applied, and pass that to --after. If "failover --allow-data-loss" has removed
-that record, the command fails with status 1. --from cannot detect that.`,
+that record, the command fails with status 1. --from cannot detect that.
+
+With --consumer, the cluster stores the cursor. The read starts after the last commit,
+and commits what it has printed once a second and when it ends. If it is killed, the
+next read repeats the records since the last commit. That needs a primary.`,
 		Example: `  epochlog read --from 100 --count 10
   epochlog read --since 2027-01-08T09:30:00Z
   epochlog read --node east-1 --follow --max-lag 5s
-  epochlog read --json --follow --after 41:2`,
+  epochlog read --json --follow --after 41:2
+  epochlog read --consumer billing --follow`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.From, options.MinOffset = getOptionalOffset(command, "from"), getOptionalOffset(command, "min-offset")
@@ -50,7 +58,7 @@ that record, the command fails with status 1. --from cannot detect that.`,
 			if command.Flags().Changed("count") && options.Count == 0 {
 				return nil
 			}
-			return withOutcomeStatus(runRead(command, options, format))
+			return withOutcomeStatus(runRead(command, options, consumerName, format))
 		},
 	}
 	flags := command.Flags()
@@ -61,6 +69,10 @@ that record, the command fails with status 1. --from cannot detect that.`,
 	flags.Func("since", "start at the first record of this `time`: RFC 3339, or an age such as 90m", func(text string) (err error) {
 		options.Since, err = units.ParseTime(text, time.Now())
 		return err
+	})
+	flags.Func("consumer", "resume the consumer with this `name`, and commit the printed records", func(name string) error {
+		consumerName = name
+		return topology.ValidateName("consumer name", name)
 	})
 	flags.BoolVar(&options.IncludeArchive, "include-archive", false, "start at the oldest record of the archive or of any member; --from, --after and --since reach those without it")
 	flags.Uint64Var(&options.Count, "count", 0, "stop after this `number` of records")
@@ -73,27 +85,53 @@ that record, the command fails with status 1. --from cannot detect that.`,
 	flags.Var(&timeout, "timeout", "fail when no node serves the read for this long (0: never)")
 	flags.Var(&format, "format", "how stdout separates records: "+framing.Names)
 	addJSONFlag(command)
-	command.MarkFlagsMutuallyExclusive("from", "after", "since", "include-archive")
+	command.MarkFlagsMutuallyExclusive("from", "after", "since", "include-archive", "consumer")
 	command.MarkFlagsMutuallyExclusive("node", "site")
 	command.MarkFlagsMutuallyExclusive("format", jsonFlag)
 	return command
 }
 
-func runRead(command *cobra.Command, options client.ReadOptions, format framing.Format) error {
+func runRead(command *cobra.Command, options client.ReadOptions, consumerName string, format framing.Format) error {
 	logClient, err := openClient(command)
 	if err != nil {
 		return err
 	}
 	defer logClient.Close()
-	reader := logClient.NewReader(options)
-	defer reader.Close()
 	encode := func(output []byte, record client.Record) ([]byte, error) {
 		return framing.AppendRecord(output, format, record.Data)
 	}
 	if isJSONRequested(command) {
 		encode = appendJSONRecord
 	}
-	err = copyRecords(command.Context(), reader, command.OutOrStdout(), encode)
+	if consumerName == "" {
+		return printRecords(command.Context(), command, logClient.NewReader(options), options, encode, func(client.Cursor) {})
+	}
+	ctx, cancel := withOptionalTimeout(command.Context(), options.Timeout)
+	defer cancel()
+	consumer, err := logClient.ResumeConsumer(ctx, consumerName)
+	if err != nil {
+		return err
+	}
+	committer := &cursorCommitter{consumer: consumer}
+	readErr, commitErr := committer.runWithCommits(command.Context(), options.Timeout, func(ctx context.Context) error {
+		return printRecords(ctx, command, consumer.NewReader(options), options, encode, committer.recordPrinted)
+	})
+	for _, err := range []error{readErr, commitErr} {
+		if errors.Is(err, client.ErrDiverged) { // It has one status, whichever call meets it.
+			return errors.New(err.Error())
+		}
+	}
+	return cmp.Or(commitErr, readErr)
+}
+
+type recordEncoder func([]byte, client.Record) ([]byte, error)
+
+// printRecords closes reader. It passes the cursor of the last record of each write to onPrinted.
+func printRecords(ctx context.Context, command *cobra.Command, reader *client.Reader, options client.ReadOptions,
+	encode recordEncoder, onPrinted func(client.Cursor),
+) error {
+	defer reader.Close()
+	err := copyRecords(ctx, reader, command.OutOrStdout(), encode, onPrinted)
 	isPinned := options.Node != "" || options.Site != ""
 	switch {
 	case options.Follow && command.Context().Err() != nil:
@@ -106,7 +144,8 @@ func runRead(command *cobra.Command, options client.ReadOptions, format framing.
 	return err
 }
 
-func copyRecords(ctx context.Context, reader *client.Reader, stdout io.Writer, encode func([]byte, client.Record) ([]byte, error)) error {
+func copyRecords(ctx context.Context, reader *client.Reader, stdout io.Writer, encode recordEncoder, onPrinted func(client.Cursor)) error {
+	var lastEncoded client.Record
 	for output := []byte(nil); ; {
 		record, err := reader.Next(ctx)
 		if errors.Is(err, io.EOF) {
@@ -114,12 +153,16 @@ func copyRecords(ctx context.Context, reader *client.Reader, stdout io.Writer, e
 		} else if err != nil {
 			return err
 		}
-		output, err = encode(output, record)
+		if output, err = encode(output, record); err == nil {
+			lastEncoded = record
+		}
 		if err != nil || reader.Buffered() == 0 || len(output) >= readOutputBytes {
 			if _, err := stdout.Write(output); err != nil {
 				return err
 			}
-			output = output[:0]
+			if output = output[:0]; lastEncoded.Term != 0 {
+				onPrinted(lastEncoded.GetCursor())
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("offset %d: %w; use --format base64 or --json", record.Offset, err)

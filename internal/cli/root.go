@@ -62,6 +62,7 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Data:", []*cobra.Command{
 		newAppendCommand(),
 		newReadCommand(),
+		newConsumerCommand(),
 		newTrimCommand(), newTrustOffsetsCommand(),
 		newBenchCommand(),
 		newPostgresCommand(),

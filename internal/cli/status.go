@@ -158,6 +158,12 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	}
 	fmt.Fprintln(output)
 	writeTable(output, rows)
+	if summary := status.Consumers; summary != nil {
+		fmt.Fprintln(output)
+		if writeConsumerTable(output, summary.Slowest); summary.Count > len(summary.Slowest) {
+			fmt.Fprintf(output, "and %d more\n", summary.Count-len(summary.Slowest))
+		}
+	}
 	writeWitnessesAndFindings(output, status.Witnesses, status.Findings)
 }
 

@@ -22,8 +22,9 @@ covers, and the command names it. Until that node has read and verified those
 records, the others keep them on disk too, unless they are short of space. If it does not
 report in time, the trim is committed, and the command names it and exits with 4.
 
-Archived records stay readable until archive_age. With --allow-history-loss, which
-needs the admin role, every node discards the records, and the archive hides them.
+Archived records stay readable until archive_age, and those that a consumer has yet
+to commit until it has. With --allow-history-loss, which needs the admin role, every
+node discards the records, the archive hides them, and such a consumer loses its hold.
 
 A log of PostgreSQL's WAL can only be trimmed whole, to start over, while no
 receiver is connected. Otherwise use "epochlog postgres trim".

@@ -11,6 +11,7 @@ import (
 // concernsLog has the commands that act on one log of a running cluster, and their subcommands that do not.
 var concernsLog = map[string]bool{
 	"append": true, "read": true, "trim": true, "trust-offsets": true, "bench": true, "bench tail": true,
+	"consumer create": true, "consumer list": true, "consumer delete": true,
 	"status": true, "check": true, "history": true, "verify": true, "dashboard": true, "switchover": true,
 	"failover": true, "failover pause": false, "failover resume": false,
 	"policy show": true, "policy set": true, "standby set": true, "standby resync": true,

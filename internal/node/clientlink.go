@@ -88,7 +88,8 @@ func (l *clientLink) countAsReceiver(r *Replica) {
 // isFull reports whether the link must have an answer before it may send a frame of that type.
 func (l *clientLink) isFull(frameType wire.Type) bool {
 	isRequest := frameType == wire.TypeAppend || frameType == wire.TypeLocate || frameType == wire.TypeGetBounds
-	return isRequest && l.requestCount >= wire.MaxLinkRequests || frameType == wire.TypeAppend && l.requestBytes >= wire.MaxLinkBytes
+	return isRequest && l.requestCount >= wire.MaxLinkRequests || frameType == wire.TypeAppend && l.requestBytes >= wire.MaxLinkBytes ||
+		frameType == wire.TypeCommit && l.requestCount >= wire.MaxLinkCommits
 }
 
 func (l *clientLink) countRequests(count int) {

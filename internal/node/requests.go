@@ -26,7 +26,7 @@ const (
 )
 
 var clientFrameTypes = []wire.Type{
-	wire.TypeAppend, wire.TypeLinkSelect, wire.TypeLocate, wire.TypeGetBounds, wire.TypeCloseProducer, wire.TypeLinkClose,
+	wire.TypeAppend, wire.TypeLinkSelect, wire.TypeLocate, wire.TypeGetBounds, wire.TypeCloseProducer, wire.TypeLinkClose, wire.TypeCommit,
 }
 
 // stage is how far a request has been read.

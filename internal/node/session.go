@@ -23,7 +23,7 @@ const (
 	refusalLinger = 200 * time.Millisecond
 )
 
-// session serves one client connection: appends, Locate and GetBounds. Only the
+// session serves one client connection: appends, commits, Locate and GetBounds. Only the
 // goroutine of its loop uses it.
 type session struct {
 	host   *Host
@@ -141,6 +141,8 @@ func (c *session) serveQuery(frameType wire.Type, body []byte) error {
 		return nil
 	case wire.TypeCloseProducer:
 		return c.closeProducer(body)
+	case wire.TypeCommit:
+		return l.serveCommit(body)
 	}
 	query, err := wire.ParseJSON[wire.Locate](body) // A GetBounds has only its Log.
 	if err != nil {

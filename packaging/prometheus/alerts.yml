@@ -251,3 +251,29 @@ groups:
         annotations:
           summary: "The logs other than default hold {{ $value | humanize1024 }}B for {{ $labels.member }}, and the hold grows"
           action: "Restore it, or if it has left for good: epochlog standby remove {{ $labels.member }}"
+
+  - name: epochlog-consumers
+    rules:
+      - record: consumer:epochlog_consumer_lag_records:min
+        expr: min by (job, log, consumer) (epochlog_consumer_lag_records)
+      - record: consumer:epochlog_consumer_next_offset:max
+        expr: max by (job, log, consumer) (epochlog_consumer_next_offset)
+      - alert: EpochlogConsumerStalled
+        expr: consumer:epochlog_consumer_lag_records:min > 0 and changes(consumer:epochlog_consumer_next_offset:max[5m]) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The consumer {{ $labels.consumer }} of the log {{ $labels.log }} is {{ $value }} records behind, and commits nothing"
+          action: "Start it, or if it has left for good: epochlog consumer delete {{ $labels.consumer }} --log {{ $labels.log }}"
+      - alert: EpochlogConsumerHold
+        expr: min by (job, log, consumer) (epochlog_consumer_held_bytes) > 1024 ^ 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The consumer {{ $labels.consumer }} of the log {{ $labels.log }} holds {{ $value | humanize1024 }}B on every node"
+      - alert: EpochlogConsumerNeedsReset
+        expr: max by (job, log) (epochlog_consumers_hold_dropped + epochlog_consumers_diverged) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} consumers have lost their hold or diverged; epochlog consumer list --log {{ $labels.log }} names them"

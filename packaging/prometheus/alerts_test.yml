@@ -426,3 +426,37 @@ tests:
             exp_annotations:
               summary: "The logs other than default hold 20GiB for east-1, and the hold grows"
               action: "Restore it, or if it has left for good: epochlog standby remove east-1"
+
+  - name: consumers
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_consumer_lag_records{job="epochlog",instance="main-1",log="ward",consumer="billing"}', values: 900x30}
+      - {series: 'epochlog_consumer_next_offset{job="epochlog",instance="main-1",log="ward",consumer="billing"}', values: 100x30}
+      - {series: 'epochlog_consumer_held_bytes{job="epochlog",instance="main-1",log="ward",consumer="billing"}', values: 2147483648x30}
+      - {series: 'epochlog_consumer_lag_records{job="epochlog",instance="main-1",log="ward",consumer="report"}', values: 50x30}
+      - {series: 'epochlog_consumer_next_offset{job="epochlog",instance="main-1",log="ward",consumer="report"}', values: 0+100x30}
+      - {series: 'epochlog_consumer_held_bytes{job="epochlog",instance="main-1",log="ward",consumer="report"}', values: 0x30}
+      - {series: 'epochlog_consumers_hold_dropped{job="epochlog",instance="main-1",log="ward"}', values: 0x9 1x20}
+      - {series: 'epochlog_consumers_diverged{job="epochlog",instance="main-1",log="ward"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: EpochlogConsumerStalled}
+      - eval_time: 20m
+        alertname: EpochlogConsumerStalled
+        exp_alerts:
+          - exp_labels: {job: epochlog, log: ward, consumer: billing, severity: warning}
+            exp_annotations:
+              summary: "The consumer billing of the log ward is 900 records behind, and commits nothing"
+              action: "Start it, or if it has left for good: epochlog consumer delete billing --log ward"
+      - eval_time: 20m
+        alertname: EpochlogConsumerHold
+        exp_alerts:
+          - exp_labels: {job: epochlog, log: ward, consumer: billing, severity: warning}
+            exp_annotations:
+              summary: "The consumer billing of the log ward holds 2GiB on every node"
+      - {eval_time: 9m, alertname: EpochlogConsumerNeedsReset}
+      - eval_time: 20m
+        alertname: EpochlogConsumerNeedsReset
+        exp_alerts:
+          - exp_labels: {job: epochlog, log: ward, severity: warning}
+            exp_annotations:
+              summary: "2 consumers have lost their hold or diverged; epochlog consumer list --log ward names them"

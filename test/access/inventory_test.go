@@ -32,6 +32,8 @@ const (
 var routeRights = map[string]string{
 	"POST /v1/producers": "append", "POST /v1/records": "append", "POST /v1/trim": "trim",
 	"GET /v1/records": "read", "GET /v1/records/{offset}": "read", "GET /v1/rights": "read",
+	"GET /v1/consumers": "read", "POST /v1/consumers/{consumer}/resume": "read", "POST /v1/consumers/{consumer}/commit": "read",
+	"POST /v1/consumers/{consumer}": "trim", "DELETE /v1/consumers/{consumer}": "trim",
 
 	"GET /v1/bounds": anyRight, "GET /v1/history": anyRight, "GET /v1/status": anyRight, "GET /v1/check": anyRight,
 	"GET /v1/configuration": anyRight, "GET /v1/process": anyRight,
@@ -114,7 +116,7 @@ func (u *user) checkRoute(route string, entry operation, kind, right string) {
 	method, path, _ := strings.Cut(route, " ")
 	process, required := map[string]string{"node": "main-1", "witness": "witness-1"}[kind], routeRights[route]
 	send := func(path, logName string) (int, string) {
-		return u.sendRequest(method, process, strings.NewReplacer("{offset}", "0", "{log}", logName).Replace(path))
+		return u.sendRequest(method, process, strings.NewReplacer("{offset}", "0", "{consumer}", "billing", "{log}", logName).Replace(path))
 	}
 	if kind == "node" && (path == "/v1/history" || path == "/v1/trim") {
 		if status, body := send(entry.LogPath, "nonexistent"); status != http.StatusMisdirectedRequest {
@@ -162,6 +164,7 @@ func listNativeRequests(log ids.LogID) []nativeRequest {
 		{wire.ServiceClient, "append", []wire.Message{message}},
 		{wire.ServiceClient, anyRight, []wire.Message{&wire.LinkSelect{Log: log}, &wire.Locate{Log: log}}},
 		{wire.ServiceClient, anyRight, []wire.Message{&wire.GetBounds{Log: log}}},
+		{wire.ServiceClient, "read", []wire.Message{&wire.Commit{Log: log, Name: "absent"}}},
 		{wire.ServiceRead, "read", []wire.Message{&wire.ReadRequest{Log: log}}},
 		{wire.ServiceReceiver, "append", []wire.Message{&wire.ReceiverStatus{Log: log, State: wire.ReceiverSpare}}},
 		{wire.ServiceReceiver, "read", []wire.Message{&wire.ReceiverStatus{Log: log, State: wire.ReceiverNodeQuery}}},
@@ -195,6 +198,10 @@ func (u *user) exchangeFrames(nodeName string, service wire.Service, messages []
 			result, err := wire.ParseAppendResult(body)
 			require.NoError(u.t, err)
 			return &wire.Error{Code: result.Code, Message: result.Message}
+		case wire.TypeCommitResult:
+			result, err := wire.ParseCommitResult(body)
+			require.NoError(u.t, err)
+			return &wire.Error{Code: result.Code, Message: result.Message}
 		case wire.TypeLocation:
 			location, err := wire.ParseJSON[wire.Location](body)
 			require.NoError(u.t, err)
@@ -217,7 +224,7 @@ func (u *user) isForbidden(nodeName string, service wire.Service, messages []wir
 func (u *user) checkClientFrameTypes() {
 	// The last three have no reply, and the first of them takes the right append.
 	decided := []wire.Type{
-		wire.TypeAppend, wire.TypeLocate, wire.TypeGetBounds, wire.TypeCloseProducer, wire.TypeLinkSelect, wire.TypeLinkClose,
+		wire.TypeAppend, wire.TypeLocate, wire.TypeGetBounds, wire.TypeCommit, wire.TypeCloseProducer, wire.TypeLinkSelect, wire.TypeLinkClose,
 	}
 	for number := range math.MaxUint8 + 1 {
 		frameType := wire.Type(number)

@@ -54,8 +54,9 @@ func (f *forger) listFrames() map[string]wire.Message {
 		"Control":     &wire.Control{Announce: announce},
 		"ControlPart": frameList{wire.ControlPart(control), wire.ControlPart(nil)},
 
-		"Append":        &wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload},
-		"AppendResult":  &wire.AppendResult{},
+		"Append":       &wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload},
+		"AppendResult": &wire.AppendResult{},
+		"Commit":       &wire.Commit{}, "CommitResult": &wire.CommitResult{},
 		"CloseProducer": &wire.CloseProducer{},
 		"Locate":        &wire.Locate{},
 		"Location":      &wire.Location{},

@@ -26,9 +26,9 @@ import (
 
 // binaryValues has a value of each of declarations.binaryTypes. A test finds one that is missing.
 var binaryValues = []any{
-	new(wire.Append), new(wire.AppendResult), new(wire.CloseProducer), new(wire.SegmentData), new(wire.Ship), new(wire.Ack),
+	new(wire.Append), new(wire.AppendResult), new(wire.CloseProducer), new(wire.Commit), new(wire.CommitResult), new(wire.SegmentData), new(wire.Ship), new(wire.Ack),
 	new(wire.ControlPart), new(wire.Cursor), new(wire.Signal), new(wire.Heartbeat), new(wire.LinkSelect), new(wire.ReadData),
-	new(wire.LinkPart), new(record.Checkpoint), new(record.Entry), new(record.Payload),
+	new(wire.LinkPart), new(record.Checkpoint), new(record.Consumer), new(record.Entry), new(record.Payload),
 }
 
 func formatValueType(value any) string {

@@ -35,6 +35,8 @@ func TestMetrics(t *testing.T) {
 	scrape := func(name string) string { return callProcess(t, cluster, name, http.MethodGet, "/metrics", "").body }
 
 	t.Run("reference is current", func(t *testing.T) {
+		cluster.MustRun("", "consumer", "create", "billing")
+		defer cluster.MustRun("", "consumer", "delete", "billing")
 		// Some series need a database, even one that refuses connections.
 		ports := portset.New()
 		defer ports.ReleaseAll()

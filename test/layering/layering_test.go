@@ -68,7 +68,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 
 func TestStateMachinesImportNoNetworkOrRandomSource(t *testing.T) {
 	forbidden := []string{"context", "crypto/rand", "math/rand/v2", "net", "os", "internal/network/transport", "internal/wait"}
-	for name, imports := range listPackages(t, "Imports", "./internal/node/archiver", "./internal/node/authority", "./internal/node/barrier", "./internal/node/dedup", "./internal/node/logkind", "./internal/node/backfill", "./internal/node/commitset", "./internal/node/history", "./internal/node/readview", "./internal/node/routing", "./internal/node/replication", "./internal/protocol/placement", "./internal/protocol/producer", "./internal/protocol/session", "./internal/protocol/topology") {
+	for name, imports := range listPackages(t, "Imports", "./internal/node/archiver", "./internal/node/authority", "./internal/node/barrier", "./internal/node/dedup", "./internal/node/consumers", "./internal/node/logkind", "./internal/node/backfill", "./internal/node/commitset", "./internal/node/history", "./internal/node/readview", "./internal/node/routing", "./internal/node/replication", "./internal/protocol/placement", "./internal/protocol/producer", "./internal/protocol/session", "./internal/protocol/topology") {
 		for _, imported := range imports {
 			// Package topology uses net to parse addresses.
 			if slices.Contains(forbidden, imported) && (name != "internal/protocol/topology" || imported != "net") {

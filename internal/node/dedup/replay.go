@@ -55,14 +55,22 @@ func (r *Replay) replayBatch(batch record.Batch) error {
 	if r.table == nil {
 		return errors.New("the last segment does not start with a checkpoint")
 	}
+	var pieces record.ConsumerDecoder
 	offset := batch.Start.Offset
 	for entry, err := range batch.Entries() {
 		if err != nil {
 			return err
 		}
-		if entry.RecordCount == 0 {
+		switch {
+		case entry.IsConsumerPiece():
+			if consumer, isComplete, err := pieces.AddPiece(&entry); err != nil {
+				return err
+			} else if isComplete {
+				r.table.Consumers.Apply(consumer)
+			}
+		case entry.RecordCount == 0:
 			r.table.Release(entry.Producer)
-		} else {
+		default:
 			r.table.Add(&entry, offset, unixSeconds)
 		}
 		offset += ids.Offset(entry.RecordCount)
@@ -80,6 +88,7 @@ func (r *Replay) restoreCheckpoint(checkpoint *record.CheckpointReader) error {
 			return err
 		}
 	}
+	r.table.Consumers.Reset(checkpoint.Consumers)
 	return nil
 }
 

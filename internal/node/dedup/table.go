@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/epochlog/epochlog/internal/node/consumers"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -30,6 +31,8 @@ const (
 // Table deduplicates appends. A new primary gets it from a
 // Replay.
 type Table struct {
+	// Consumers is here because the same checkpoints and the same Replay carry it.
+	Consumers consumers.Table
 	// producers is in no order. The elements beyond its length keep their
 	// Appends for reuse.
 	producers     []record.Producer
@@ -217,7 +220,7 @@ func (t *Table) AppendCheckpoint(now time.Time, buffer []byte, terms record.Term
 	t.advanceClock(now.Unix())
 	t.expireIdle(now)
 	for start := len(buffer); ; t.keepMostRecent(len(t.producers) / 2) {
-		checkpoint := record.Checkpoint{Terms: terms, ExpiredBefore: t.expiredBefore, Producers: t.producers}
+		checkpoint := record.Checkpoint{Terms: terms, ExpiredBefore: t.expiredBefore, Producers: t.producers, Consumers: t.Consumers.List()}
 		if buffer = checkpoint.AppendTo(buffer[:start]); len(buffer) <= maxCheckpointBytes {
 			return buffer
 		}

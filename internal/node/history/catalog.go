@@ -22,7 +22,9 @@ type Catalog struct {
 	storedFirst, expectedFirst ids.Offset
 	// trimOffset hides what precedes it.
 	trimOffset ids.Offset
-	detached   ids.RangeSet
+	// heldFrom starts the log that a consumer may hold.
+	heldFrom ids.Offset
+	detached ids.RangeSet
 	// claimed is the log that is not known to be released.
 	claimed ids.RangeSet
 	member  ids.MemberID
@@ -84,6 +86,7 @@ func (k *Keeper) GetCatalog(r *Replica) Catalog {
 	if c.expectedFirst = min(first, max(c.expectedFirst, c.trimOffset)); c.storedFirst > first {
 		c.expectedFirst = c.storedFirst // A trim hides all before it.
 	}
+	k.applyConsumerHold(r, &c, first)
 	return c
 }
 
@@ -105,7 +108,7 @@ func (c *Catalog) IsStored(offset ids.Offset) bool {
 // IsReleased reports whether nobody claims offset, which the node does not store.
 func (c *Catalog) IsReleased(offset ids.Offset) bool {
 	_, isClaimed := c.claimed.FindOffset(offset)
-	return offset >= c.storedFirst || offset < c.trimOffset || !isClaimed && offset < c.expectedFirst
+	return offset >= c.storedFirst || offset < c.heldFrom && (offset < c.trimOffset || !isClaimed && offset < c.expectedFirst)
 }
 
 // GetOldestStored returns the lowest offset that the node serves by itself.

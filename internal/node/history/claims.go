@@ -28,6 +28,9 @@ func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 			Kind: topology.KindSetBaseline, Absent: next.Absent, Windows: next.Windows, SilentCopies: next.SilentCopies,
 		}, true
 	}
+	if change, found := p.findConsumerDrop(c); found {
+		return change, true
+	}
 	if change, found := p.findArchiveGap(c); found {
 		return change, true
 	}

@@ -58,7 +58,7 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 		limits.OwnFrom = p.keeper.measureWindow(c.Configuration, c.Now, c.Saved.Position, *recipient.History)
 	}
 	directory := &wire.Directory{Epoch: limits.Epoch, SharedFrom: ids.UnboundedPoint.Position, Unavailable: p.plan.Unavailable, Verification: p.verification}
-	if recipient.History != nil {
+	if directory.HeldOffset = p.findHeldOffset(c); recipient.History != nil {
 		directory.Verification = p.claimantVerification
 	}
 	if reader := p.readers[recipient.ID]; reader != nil {

@@ -21,6 +21,8 @@ type Cluster struct {
 	WriteBytesPerSecond int64
 	// Standbys has every other member.
 	Standbys []Standby
+	// ConsumerHold is that of retention.Input.
+	ConsumerHold *retention.ConsumerHold
 }
 
 // Standby is the primary's view of another member.
@@ -184,6 +186,7 @@ func (p *Planner) HandleArchiveReport(member ids.MemberID, report *wire.ArchiveR
 // Update makes a new plan and ledger, and gives the primary's keeper its part. It returns the order for each of
 // c.Standbys. own is the primary's report, and ownArchive the archive that it reads. archive is nil if there is none.
 func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.ArchiveID, archive *retention.Holder) []Order {
+	p.observeConsumerFloor(c)
 	p.updateMembers(c)
 	self := describeReport(own, own.Tail, c.Saved)
 	self.Member, self.Name, self.Archive, self.Contact = c.Member.ID, c.Member.Name, ownArchive, retention.Confirmed
@@ -217,7 +220,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	}
 	holders[0].Has = self.Has.Union(ids.NewSuffix(later))
 	p.plan = retention.Decide(&retention.Input{
-		Configuration: c.Configuration, Holders: holders, Observed: p.plan.Observed, Destroyed: destroyed,
+		Configuration: c.Configuration, Holders: holders, Observed: p.plan.Observed, Destroyed: destroyed, ConsumerHold: c.ConsumerHold,
 		Locate:     p.keeper.newLocator(&c.Replica, c.Now, c.Saved.Position),
 		LocateLate: p.newLateLocator(c),
 	})

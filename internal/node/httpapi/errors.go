@@ -64,6 +64,7 @@ var statusByCode = map[wire.Code]int{
 	wire.CodeMalformed:        http.StatusBadRequest,
 	wire.CodeChecksumMismatch: http.StatusBadRequest,
 	wire.CodeUnknownLog:       http.StatusNotFound,
+	wire.CodeUnknownConsumer:  http.StatusNotFound,
 	wire.CodeLogDeleted:       http.StatusGone,
 	wire.CodeNoReplica:        http.StatusMisdirectedRequest,
 	wire.CodeWrongLog:         http.StatusConflict,

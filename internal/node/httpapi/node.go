@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node/metrics"
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -28,6 +29,7 @@ type Node interface {
 	RunRead(ctx context.Context, peer *pki.Identity, request *wire.ReadRequest, read func(context.Context) error) error
 	GetBounds(context.Context) (wire.Bounds, error)
 	GetBoundsWithoutWaking(context.Context) (wire.Bounds, error)
+	RunConsumerRequest(ctx context.Context, request *replication.ConsumerRequest) replication.ConsumerResult
 	GetLocation() wire.Location
 	GetStatus() wire.NodeStatus
 	ListReceivers() []wire.ReceiverStatus
@@ -121,6 +123,7 @@ func listNodeRoutes(host Host[Node], process *config.Process) []route {
 		{http.MethodGet, admin.PathDigests, pki.RoleAdmin, topology.RightRead, api.withReplica((*nodeAPI).handleComputeDigests)},
 		{http.MethodGet, admin.PathArchiveCheck, pki.RoleAdmin, topology.RightRead, api.withReplica((*nodeAPI).handleCheckArchive)},
 	})
+	routes = append(routes, api.cluster.expandLogRoutes(api.listConsumerRoutes())...)
 	for _, entry := range api.cluster.listWitnessOnlyRoutes(nil) {
 		entry.handle = api.referToWitnesses
 		routes = append(routes, entry)

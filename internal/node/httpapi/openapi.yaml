@@ -187,6 +187,93 @@ paths:
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/consumers:
+    get:
+      operationId: listConsumers
+      x-log-path: /v1/logs/{log}/consumers
+      summary: List the named consumers, on the primary
+      description: The list is linearizable.
+      tags: [data]
+      x-role: reader
+      x-served-by: [node]
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerList"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/consumers/{consumer}:
+    post:
+      operationId: createConsumer
+      x-log-path: /v1/logs/{log}/consumers/{consumer}
+      summary: Create or reset a named consumer, on the primary
+      description: It needs the right to trim. Without reset, an existing consumer stays as it is.
+      tags: [data]
+      x-role: writer
+      x-served-by: [node]
+      parameters:
+        - $ref: "#/components/parameters/Consumer"
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerSettings"}}}
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteConsumer
+      x-log-path: /v1/logs/{log}/consumers/{consumer}
+      summary: Delete a named consumer, on the primary
+      description: It needs the right to trim, and succeeds if there is none.
+      tags: [data]
+      x-role: writer
+      x-served-by: [node]
+      parameters:
+        - $ref: "#/components/parameters/Consumer"
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/consumers/{consumer}/resume:
+    post:
+      operationId: resumeConsumer
+      x-log-path: /v1/logs/{log}/consumers/{consumer}/resume
+      summary: Get a consumer's committed cursor and its id, on the primary
+      description: Only its owner or an admin may. It fails with diverged from an override or a restore until a reset.
+      tags: [data]
+      x-role: reader
+      x-served-by: [node]
+      parameters:
+        - $ref: "#/components/parameters/Consumer"
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/consumers/{consumer}/commit:
+    post:
+      operationId: commitConsumer
+      x-log-path: /v1/logs/{log}/consumers/{consumer}/commit
+      summary: Advance a consumer's cursor, on the primary
+      description: It fails as a resumption does, and with unknown_consumer for another id. An earlier cursor changes nothing, so a retry is safe.
+      tags: [data]
+      x-role: reader
+      x-served-by: [node]
+      parameters:
+        - $ref: "#/components/parameters/Consumer"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerCommit"}}}
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/bounds:
     get:
       operationId: getBounds
@@ -628,6 +715,7 @@ paths:
 
 components:
   parameters:
+    Consumer: {name: consumer, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}}
     ContentDigest:
       name: Content-Digest
       in: header
@@ -709,6 +797,44 @@ components:
       properties:
         first_offset: {$ref: "#/components/schemas/Offset"}
         saved_offset: {$ref: "#/components/schemas/Offset"}
+    ConsumerSettings:
+      type: object
+      description: A consumer starts at the first retained offset, unless one of from, after and at_end is set.
+      properties:
+        from: {$ref: "#/components/schemas/Offset"}
+        after: {$ref: "#/components/schemas/Cursor"}
+        at_end: {type: boolean}
+        owner: {type: string, description: "The name of the certificate that may resume and commit. The default is the present owner, or else the caller."}
+        reset: {type: boolean, description: "Replace an existing consumer, under a new id."}
+    ConsumerCommit:
+      type: object
+      required: [id, cursor]
+      properties:
+        id: {type: integer, format: int64, description: That of the resumption.}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    Consumer:
+      type: object
+      required: [name, id, owner, state, next_offset, lag_records, held_bytes]
+      properties:
+        name: {type: string}
+        id: {type: integer, format: int64}
+        owner: {type: string}
+        state: {type: string, enum: [active, hold_dropped, diverged]}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        next_offset: {$ref: "#/components/schemas/Offset"}
+        lag_records: {type: integer, format: int64}
+        held_bytes: {type: integer, format: int64, description: 0 while the history window keeps its records anyway.}
+    ConsumerReply:
+      type: object
+      required: [changed]
+      properties:
+        consumer: {$ref: "#/components/schemas/Consumer"}
+        changed: {type: boolean, description: False if the request was already in effect.}
+    ConsumerList:
+      type: object
+      required: [consumers]
+      properties:
+        consumers: {type: array, items: {$ref: "#/components/schemas/Consumer"}}
     RecordLine:
       type: object
       required: [type, offset, cursor, term]

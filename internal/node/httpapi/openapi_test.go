@@ -119,6 +119,8 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 	values := map[string]any{
 		"Error": Error{}, "Endpoint": wire.Endpoint{}, "AppendResponse": appendResponse{}, "Bounds": wire.Bounds{},
 		"RecordLine": recordLine{}, "RecordsLine": recordsLine{}, "ProgressLine": progressLine{}, "FinalLine": finalLine{}, "Lag": lagReport{},
+		"ConsumerSettings": wire.ConsumerSettings{}, "ConsumerCommit": wire.ConsumerCommit{}, "Consumer": wire.ConsumerStatus{},
+		"ConsumerReply": wire.ConsumerReply{}, "ConsumerList": wire.ConsumerList{},
 		"TrimRequest": admin.TrimRequest{}, "ChangeRequest": admin.ChangeRequest{}, "ChangeOutcome": admin.Outcome{},
 		"HistoryEntry": topology.HistoryEntry{}, "Configuration": configuration{}, "Member": topology.Member{},
 		"Witness": topology.Witness{}, "Revocation": topology.Revocation{}, "Status": admin.Status{}, "MemberStatus": admin.MemberStatus{},

@@ -113,6 +113,7 @@ func NewHostCollector[R Replica](host Host[R]) prometheus.Collector {
 	return collectorFunc(func(output chan<- prometheus.Metric) {
 		samples := sampleReplicas(host.ListReplicas())
 		hostGauges.collect(output, samples)
+		collectConsumers(output, samples)
 		problems, names, primaries := newProblemSet(), map[string]bool{}, []*replicaSample{}
 		for _, sample := range samples {
 			if name := sample.configuration.GetName(); sample.configuration.Log != ids.DefaultLog && !names[name] && !sample.Removed {

@@ -153,9 +153,12 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 // sealBatch hands the open batch to the log and to the wait set at once, so
 // that all their flushes run in parallel.
 func (p *primary) sealBatch(now time.Time) {
-	if p.sequencer.isBatchEmpty() {
-		return
+	if !p.sequencer.isBatchEmpty() {
+		p.sealOpenBatch(now)
 	}
+}
+
+func (p *primary) sealOpenBatch(now time.Time) {
 	if err := p.sequencer.seal(now, p.node.getPolicy().SegmentBytes); err != nil {
 		p.node.halt(now, fmt.Errorf("append a batch: %w", err))
 		return

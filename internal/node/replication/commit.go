@@ -114,6 +114,7 @@ func (p *primary) resolveWaiters(now time.Time) {
 		p.recordSaved(now, *last)
 	}
 	p.waiters = slices.Delete(p.waiters, 0, count)
+	p.resolveConsumerWaiters()
 }
 
 // abandonWaiters answers everyone who waits, when the term ends.

@@ -52,6 +52,7 @@
 //	succession.go              prepare the node that would lead next
 //	barrier.go                 confirm the term for a linearizable answer
 //	replay.go, logkind.go      run packages dedup and logkind
+//	consumers.go               serve named consumers; consumerholds.go describes them
 //	routing.go, relay.go       run package routing, and feed other standbys on its orders
 //	credit.go                  stop a link that is too far ahead of its peer's flushes
 //	bandwidth.go               ask for bandwidth, and report the commit links' delay

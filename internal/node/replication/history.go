@@ -97,6 +97,7 @@ func (s *standby) describeHistory() history.Standby {
 
 func (p *primary) describeHistory(now time.Time) *history.Cluster {
 	cluster := &history.Cluster{Replica: p.node.describeReplica(now), IsSavedKnown: p.isSavedKnown(), Start: p.findStart(), WriteBytesPerSecond: p.writeRate.bytesPerSecond}
+	cluster.ConsumerHold = p.describeConsumerHold()
 	cluster.Standbys = slices.Grow(cluster.Standbys, len(p.standbys))
 	for _, s := range p.standbys {
 		cluster.Standbys = append(cluster.Standbys, s.describeHistory())

@@ -27,6 +27,9 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 	if p.kindGuard.GetPendingKind() != topology.LogKindUnknown {
 		return topology.Change{Kind: topology.KindSetLogKind, LogKind: p.kindGuard.GetPendingKind()}, true
 	}
+	if p.mustEnableConsumers() {
+		return topology.Change{Kind: topology.KindEnableConsumers}, true
+	}
 	if change, found := p.findArchiveChange(now); found {
 		return change, true
 	}

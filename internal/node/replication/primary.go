@@ -28,6 +28,7 @@ type primary struct {
 	swapState
 	refusalState
 	faultState
+	consumerState
 	planner *history.Planner
 	archive *archiver.Coordinator
 	// slowWriteStarts holds when the last two slow local writes began, newest first.
@@ -135,6 +136,7 @@ func (p *primary) stepDown() {
 	p.deferQueued()
 	p.refuseDeferred(refusal)
 	p.abandonWaiters(refusal)
+	p.abandonConsumerWaiters()
 }
 
 func (p *primary) tick(now time.Time) {
@@ -147,6 +149,7 @@ func (p *primary) tick(now time.Time) {
 	p.probeAwaitedStandbys(now)
 	p.reviewCommitSet(now)
 	p.barriers.RefuseExpired(now, p.node.self.Name, p.term)
+	p.flushConsumerEntries(now)
 }
 
 // measureProgress samples the rates, and the routes that depend on them.
@@ -165,7 +168,7 @@ func (p *primary) isIdle() bool { return p.writeRate.bytesPerSecond == 0 && p.ha
 // hasNoWork reports whether there is nothing to save, ship, confirm or change.
 func (p *primary) hasNoWork() bool {
 	saved := p.node.saved
-	return saved == p.sequencer.end && p.sequencer.isBatchEmpty() && p.hasNoPendingChange() &&
+	return saved == p.sequencer.end && p.sequencer.isBatchEmpty() && !p.sequencer.hasConsumerEntries && p.hasNoPendingChange() &&
 		!slices.ContainsFunc(p.standbys, func(s *standby) bool {
 			return s.attached && s.isShippable() && (s.ack.Received.Position < saved.Position || s.announcedSaved < saved.Position)
 		})

@@ -36,6 +36,8 @@ type sequencer struct {
 	// open is the batch being filled: room for the header, then entries.
 	open            []byte
 	openRecordCount int
+	// hasConsumerEntries is true if open has the state of a consumer.
+	hasConsumerEntries bool
 	// openChecksums holds the writer's checksum of each entry's payload.
 	openChecksums []record.Checksum
 	// tail is the payload of the last entry, if open lacks it. It aliases a request.
@@ -90,6 +92,23 @@ func (s *sequencer) add(now time.Time, entry *record.Entry, checksum record.Chec
 	}
 }
 
+// addConsumer puts the state of a consumer into the open batch.
+func (s *sequencer) addConsumer(consumer record.Consumer) {
+	var entryCount int
+	s.open, entryCount = consumer.AppendEntries(s.open)
+	s.openChecksums, s.hasConsumerEntries = append(s.openChecksums, make([]record.Checksum, entryCount)...), true
+	s.producers.Consumers.Apply(consumer)
+}
+
+// getConsumersEnd returns a position that is saved only once every consumer's state is.
+func (s *sequencer) getConsumersEnd() ids.Position {
+	if s.hasConsumerEntries {
+		return s.end.Position + ids.Position(len(s.open))
+	}
+	return s.end.Position
+}
+
+// isBatchEmpty reports whether the open batch has no record.
 func (s *sequencer) isBatchEmpty() bool { return s.openRecordCount == 0 }
 
 // isBatchFull also bounds a batch by segmentBytes, since a history window keeps the whole segment in which it starts.
@@ -98,9 +117,10 @@ func (s *sequencer) isBatchFull(segmentBytes int64) bool {
 }
 
 // seal appends the open batch to the log, and starts a new segment if the
-// current one has reached segmentBytes.
+// current one has reached segmentBytes. Retention and the archive require that each finished segment ends with a record.
 func (s *sequencer) seal(now time.Time, segmentBytes int64) error {
-	if err := s.writeBatch(now, record.KindRecords); err != nil {
+	hasRecords := !s.isBatchEmpty()
+	if err := s.writeBatch(now, record.KindRecords); err != nil || !hasRecords {
 		return err
 	}
 	if measureDistance(s.segmentStart, s.end.Position) < max(segmentBytes, minSegmentCheckpointRatio*s.checkpointBytes) {
@@ -132,7 +152,7 @@ func (s *sequencer) writeBatch(now time.Time, kind record.Kind) error {
 		return err
 	}
 	s.end, s.lastChecksum, s.openChecksums = header.End(), header.Checksum, s.openChecksums[:0]
-	s.open, s.openRecordCount = s.open[:record.HeaderSize], 0
+	s.open, s.openRecordCount, s.hasConsumerEntries = s.open[:record.HeaderSize], 0, false
 	if cap(s.open) > maxRetainedBatchBytes {
 		s.open = make([]byte, record.HeaderSize)
 	}

@@ -74,6 +74,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		Archive:               p.getArchiveStatus(now),
 		Bottleneck:            p.selector.FindBottleneck(now),
 		RefusedOffsetCount:    p.refusedOffsetCount,
+		Consumers:             p.summarizeConsumers(now),
 	}
 	if p.refusal != nil {
 		status.Reason = p.refusal.Message

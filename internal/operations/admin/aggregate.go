@@ -80,6 +80,9 @@ func buildStatus(configuration *topology.View, replies replySet, now time.Time) 
 	status.addForecasts()
 	status.Database = describeDatabase(status, replies)
 	status.Archive = describeArchive(status)
+	if status.primary != nil {
+		status.Consumers = status.primary.Primary.Consumers
+	}
 	status.History = describeHistory(status)
 	status.Findings = sortFindings(append(diagnoseStatus(status), diagnoseDurability(status, replies)...))
 	status.explainProtocolMismatch()

@@ -75,6 +75,7 @@ func diagnoseStatus(status *Status) []Finding {
 	findings.diagnoseMembers(status)
 	findings.diagnoseLatency(status)
 	findings.diagnoseArchive(status)
+	findings.diagnoseConsumers(status)
 	return findings
 }
 

@@ -88,6 +88,8 @@ type Status struct {
 	Database *DatabaseStatus `json:"database,omitempty"`
 	// Archive is nil unless archive_url is set.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
+	// Consumers is nil unless the primary answered, and the log has one.
+	Consumers *wire.ConsumerSummary `json:"consumers,omitempty"`
 	// History says which records of the history windows cannot be read.
 	History HistoryStatus `json:"history"`
 	// Findings lists what the cluster waits for and what needs attention, most

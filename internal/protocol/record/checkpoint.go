@@ -17,6 +17,7 @@ import (
 //	expired-before offset
 //	producer count, then for each: ID, last-active time, append count,
 //	    then for each append: sequence, offset
+//	only if there are consumers: their count, then each Consumer
 //
 // LastChecksum is encoded as the offset of a leading append of sequence 0, which no
 // producer uses. A build that does not know it drops it at the producer's next append.
@@ -27,6 +28,7 @@ type Checkpoint struct {
 	// dropped from Producers.
 	ExpiredBefore ids.Offset
 	Producers     []Producer
+	Consumers     []Consumer
 }
 
 // Producer is the deduplication state of one writer.
@@ -73,6 +75,12 @@ func (c *Checkpoint) AppendTo(body []byte) []byte {
 			body = binary.AppendUvarint(body, uint64(stored.Offset))
 		}
 	}
+	if len(c.Consumers) > 0 {
+		body = binary.AppendUvarint(body, uint64(len(c.Consumers)))
+	}
+	for index := range c.Consumers {
+		body = c.Consumers[index].appendTo(body)
+	}
 	return body
 }
 
@@ -89,7 +97,9 @@ func ParseCheckpointTerms(body []byte) (TermHistory, error) {
 // CheckpointReader decodes the deduplication state of a checkpoint one producer
 // at a time, so that a large one need not be decoded in one step.
 type CheckpointReader struct {
-	ExpiredBefore  ids.Offset
+	ExpiredBefore ids.Offset
+	// Consumers is complete once HasProducer is false.
+	Consumers      []Consumer
 	remainingCount uint64
 	input          Decoder
 }
@@ -100,7 +110,18 @@ func NewCheckpointReader(body []byte) *CheckpointReader {
 	r.input.readTerms()
 	r.ExpiredBefore = ids.Offset(r.input.ReadUvarint())
 	r.remainingCount = r.input.ReadUvarint()
+	r.readConsumersIfNext()
 	return r
+}
+
+func (r *CheckpointReader) readConsumersIfNext() {
+	if r.remainingCount > 0 || len(r.input.data) == 0 {
+		return
+	}
+	for count := r.input.ReadUvarint(); count > 0 && !r.input.failed; count-- {
+		r.Consumers = append(r.Consumers, r.input.readConsumer())
+	}
+	r.input.failed = r.input.failed || len(r.Consumers) == 0
 }
 
 // HasProducer reports whether ReadProducer must be called again, for a producer
@@ -115,6 +136,7 @@ func (r *CheckpointReader) ReadProducer(producer *Producer) error {
 		return fmt.Errorf("%w: malformed producer in a checkpoint", ErrCorrupt)
 	}
 	r.remainingCount--
+	r.readConsumersIfNext()
 	return nil
 }
 

@@ -36,6 +36,6 @@ func (p *Plan) DescribeCopy(a *Assignment, epoch ids.Epoch) topology.Copy {
 			}
 		}
 	}
-	described.Held = described.Held.Intersect(described.Ranges)
+	described.Held = described.Held.Union(p.ConsumerHeld).Intersect(described.Ranges)
 	return described
 }

@@ -79,6 +79,8 @@ type Input struct {
 	Observed []Observation
 	// Destroyed is the log that a holder has lost or damaged, rather than released. Every window that covers it is owed it.
 	Destroyed ids.RangeSet
+	// ConsumerHold is nil for a log that has never had a consumer.
+	ConsumerHold *ConsumerHold
 }
 
 // Assignment is the result for one holder.
@@ -105,6 +107,8 @@ type Assignment struct {
 	holdFrom ids.Position
 	// KeepFrom is the position from which it keeps log for the others. The archive expires nothing after it.
 	KeepFrom ids.Position
+	// KeepFromForHolders is what a member's KeepFrom would be without the consumers.
+	KeepFromForHolders ids.Position
 }
 
 // Plan is the result of Decide.
@@ -117,6 +121,8 @@ type Plan struct {
 	Available ids.RangeSet
 	// SharedFrom starts the holds that every node fetches, so that any new primary can supply every member.
 	SharedFrom ids.Position
+	// ConsumerHeld is the log that the nodes keep for the consumers.
+	ConsumerHeld ids.RangeSet
 	// Owed is the log that has existed while a window covered it, less the recorded losses.
 	Owed ids.RangeSet
 	// Observed holds, for each window, the part that this term has seen. The rest is owed by the baseline.
@@ -156,6 +162,7 @@ func Decide(input *Input) *Plan {
 	d.findOwed()
 	d.findMissing()
 	d.findKept()
+	d.applyConsumerHold()
 	return d.Plan
 }
 

@@ -72,6 +72,9 @@ var logRules = map[Kind]rule[Configuration]{
 	KindSettleArchiveRelease: {OriginPrimary, settleArchiveRelease},
 	KindSetArchiveSuspects:   {OriginPrimary, setArchiveSuspects},
 
+	KindEnableConsumers:   {OriginPrimary, enableConsumers},
+	KindDropConsumerHolds: {OriginPrimary, dropConsumerHolds},
+
 	KindFinishDrain:   {OriginWitness, finishDrain},
 	KindCancelMove:    {OriginWitness, cancelMove},
 	KindAdoptLogs:     {OriginWitness, keepRecord},

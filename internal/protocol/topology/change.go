@@ -76,6 +76,10 @@ const (
 	KindFinishJoin Kind = "finish_join"
 	// KindDropHold makes member Name need a resync.
 	KindDropHold Kind = "drop_hold"
+	// KindEnableConsumers sets HasConsumers.
+	KindEnableConsumers Kind = "enable_consumers"
+	// KindDropConsumerHolds ends the hold of each consumer whose next offset is below Offset.
+	KindDropConsumerHolds Kind = "drop_consumer_holds"
 	// KindRejoin makes member Name, which needs a resync, joining.
 	KindRejoin Kind = "rejoin"
 	// KindSetLogKind sets the log's kind to LogKind.

@@ -40,6 +40,10 @@ type Configuration struct {
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// ForcedTrimOffset is the part of that trim which overrides the members' own windows too.
 	ForcedTrimOffset ids.Offset `json:"forced_trim_offset,omitempty"`
+	// HasConsumers precedes the log's first consumer, and stays set. A new primary then releases nothing until it knows their cursors.
+	HasConsumers bool `json:"has_consumers,omitempty"`
+	// ConsumerFloor is the offset below which the holds of consumers were dropped. Use GetConsumerFloor.
+	ConsumerFloor ids.Offset `json:"consumer_floor,omitempty"`
 	// Losses holds the latest losses of history, oldest first. It is never modified.
 	Losses []Loss `json:"losses,omitempty"`
 	// Baseline says which log is lost if no holder has it. Its slices are never modified.

@@ -122,6 +122,7 @@ func appointBestLog(c *View, change Change) error {
 		c.ForcedEnd.Offset = best.End.Offset
 		c.Archive.truncate(best.End)
 		c.TrimOffset, c.ForcedTrimOffset = min(c.TrimOffset, best.End.Offset), min(c.ForcedTrimOffset, best.End.Offset)
+		c.ConsumerFloor = min(c.ConsumerFloor, best.End.Offset)
 		c.truncateLosses(best.End)
 	}
 	return nil

@@ -168,6 +168,10 @@ func summarizeChange(previous, current *View, change Change) string {
 		return change.Name + " finished joining"
 	case KindDropHold:
 		return change.Name + " needs a resync; no log is held for it"
+	case KindEnableConsumers:
+		return "prepared the log for its first consumer"
+	case KindDropConsumerHolds:
+		return fmt.Sprintf("dropped the holds of the consumers before offset %d", change.Offset)
 	case KindRejoin:
 		return change.Name + " started to join again"
 	case KindDrainNode:

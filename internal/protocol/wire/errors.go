@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
@@ -71,6 +72,8 @@ const (
 	CodeLogDeleted
 	// CodeWrongLog: the cursor belongs to another log.
 	CodeWrongLog
+	// CodeUnknownConsumer: the log has no consumer with the request's name, or that has another ID.
+	CodeUnknownConsumer
 )
 
 var codeNames = [...]string{
@@ -78,6 +81,7 @@ var codeNames = [...]string{
 	"out_of_order", "expired", "stale_sequence", "out_of_range", "released", "damaged", "lagging",
 	"diverged", "removed", "malformed", "forbidden", "wrong_cluster", "incompatible", "internal",
 	"checksum_mismatch", "unknown_log", "wrong_kind", "no_replica", "log_deleted", "wrong_log",
+	"unknown_consumer",
 }
 
 // String returns the code's name, as used in HTTP replies and metric labels.
@@ -86,6 +90,12 @@ func (c Code) String() string {
 		return codeNames[c]
 	}
 	return fmt.Sprintf("code_%d", uint8(c))
+}
+
+// ParseCode is the inverse of String, for the codes that this build knows.
+func ParseCode(name string) (code Code, isKnown bool) {
+	index := slices.Index(codeNames[:], name)
+	return Code(index), index >= 0
 }
 
 // Error is a failure that a peer reports.

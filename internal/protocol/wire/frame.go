@@ -80,6 +80,9 @@ const (
 	TypeHeartbeat
 	TypeLinkPart
 	TypeDrainBlocker
+
+	TypeCommit
+	TypeCommitResult
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

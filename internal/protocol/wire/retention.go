@@ -70,6 +70,8 @@ type Directory struct {
 	Sources []Source  `json:"sources,omitempty"`
 	// SharedFrom starts the holds, if the member lacks some of them. Otherwise it is unbounded.
 	SharedFrom ids.Position `json:"shared_from"`
+	// HeldOffset is at most the lowest offset that a consumer holds. It is nil if that is unknown, or the log has never had one.
+	HeldOffset *ids.Offset `json:"held_offset,omitempty"`
 	// Unavailable is the log of any window that no reachable holder has.
 	Unavailable ids.RangeSet `json:"unavailable,omitempty"`
 	// Absent is the log that no holder has, or that only a silent one has and no window covers.

@@ -103,6 +103,8 @@ type PrimaryStatus struct {
 	IsAtMaxWriteRate bool `json:"at_max_write_rate,omitempty"`
 	// IsOverloaded is true while the log's writers keep offering more than it can save.
 	IsOverloaded bool `json:"overloaded,omitempty"`
+	// Consumers is nil unless the log is known to have one.
+	Consumers *ConsumerSummary `json:"consumers,omitempty"`
 	// Bottleneck is nil if nothing was written lately.
 	Bottleneck *Bottleneck `json:"bottleneck,omitempty"`
 }

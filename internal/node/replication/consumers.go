@@ -1,0 +1,261 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/consumers"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// This file serves the requests of named consumers. No quota or overload delays them, since the release of log depends on them.
+
+// maxConsumerWaiters bounds the requests that wait for the log to be saved.
+const maxConsumerWaiters = 2 * consumers.MaxCount
+
+// ErrEnablingConsumers refuses the creation of a log's first consumer, until topology.KindEnableConsumers has committed.
+var ErrEnablingConsumers = wire.NewError(wire.CodeUnavailable, "the log's first consumer waits for a majority of the witnesses")
+
+// ConsumerOperation is the kind of a ConsumerRequest.
+type ConsumerOperation uint8
+
+// The values of ConsumerOperation.
+const (
+	ConsumerList ConsumerOperation = iota
+	ConsumerCreate
+	ConsumerResume
+	ConsumerCommit
+	ConsumerDelete
+)
+
+// ConsumerRequest has valid names and cursors of this log, and its sender has the right for Operation.
+type ConsumerRequest struct {
+	Operation ConsumerOperation
+	Name      string
+	// Certificate names the sender. Unless IsAdmin, it must be the owner to resume or commit.
+	Certificate string
+	IsAdmin     bool
+	Settings    wire.ConsumerSettings
+	Commit      wire.ConsumerCommit
+}
+
+// ConsumerResult answers a ConsumerRequest, unless Refusal is set. List is in no order.
+type ConsumerResult struct {
+	wire.ConsumerReply
+	List    []wire.ConsumerStatus
+	Refusal *wire.Error
+}
+
+type consumerState struct {
+	// consumerWaiters are in order of arrival.
+	consumerWaiters []consumerWaiter
+	// isEnablingConsumers is true once a creation has met ErrEnablingConsumers.
+	isEnablingConsumers bool
+}
+
+// consumerWaiter is a result that depends on the log before end.
+type consumerWaiter struct {
+	end ids.Position
+	// previousHold is the hold that the request has replaced. It lasts until the request is saved, since a failover may undo that.
+	previousHold ids.Offset
+	done         func(*wire.Error)
+}
+
+// SubmitConsumerRequest calls done exactly once, in this event or a later one, with a linearizable result. done must not block or use n.
+func (n *Node) SubmitConsumerRequest(now time.Time, request *ConsumerRequest, done func(ConsumerResult)) {
+	p := n.primary
+	if p == nil {
+		done(ConsumerResult{Refusal: n.newNotPrimaryError()})
+		return
+	}
+	n.Wake(now)
+	if refusal := p.checkConsumerService(request); refusal != nil {
+		done(ConsumerResult{Refusal: refusal})
+		return
+	}
+	previous, isFound := p.sequencer.producers.Consumers.Find(request.Name)
+	waiter := consumerWaiter{previousHold: ids.UnboundedOffset}
+	next, result := p.decideConsumerRequest(now, request, previous, isFound)
+	if result.IsChanged {
+		if p.sequencer.addConsumer(next); isFound {
+			waiter.previousHold = consumers.GetHold(&previous, n.GetConfiguration())
+		}
+	}
+	// A saved entry proves the term. Any other result also needs a barrier, or a deposed primary could give it.
+	pendingCount := 1
+	waiter.end, waiter.done = p.sequencer.getConsumersEnd(), func(failure *wire.Error) {
+		if failure != nil {
+			result = ConsumerResult{Refusal: failure}
+		}
+		if pendingCount--; pendingCount == 0 {
+			done(result)
+		}
+	}
+	if p.consumerWaiters = append(p.consumerWaiters, waiter); !result.IsChanged {
+		pendingCount++
+		p.resolveConsumerWaiters()
+		p.addBarrier(now, 0, waiter.done)
+	} else if p.sequencer.isBatchFull(n.getPolicy().SegmentBytes) {
+		p.flushConsumerEntries(now)
+	}
+}
+
+// checkConsumerService returns why the primary cannot decide request now, or nil.
+func (p *primary) checkConsumerService(request *ConsumerRequest) *wire.Error {
+	configuration := p.node.GetConfiguration()
+	isQuery := request.Operation == ConsumerList || request.Operation == ConsumerResume
+	switch {
+	case configuration.LogKind == topology.LogKindPostgres && !isQuery && request.Operation != ConsumerDelete:
+		return wire.NewError(wire.CodeWrongKind, "a log of PostgreSQL's WAL has no consumers; its backups and recovery_window decide what is kept")
+	case !p.hasSavedConsumers():
+		return cmp.Or(p.refusal, wire.NewError(wire.CodeUnavailable, "the start of term %d is not saved yet", p.term))
+	case p.refusal != nil && !isQuery:
+		return p.refusal
+	case len(p.consumerWaiters) >= maxConsumerWaiters:
+		return wire.NewError(wire.CodeOverloaded, "%d requests of consumers wait for the log, which is the limit", maxConsumerWaiters)
+	case request.Operation == ConsumerCreate && !configuration.HasConsumers:
+		p.isEnablingConsumers, p.hasMaintenanceChange = true, true
+		return ErrEnablingConsumers
+	}
+	return nil
+}
+
+// hasSavedConsumers reports whether the consumers that the term has inherited are known, and saved.
+func (p *primary) hasSavedConsumers() bool { return p.sequencer.producers != nil && p.isSavedKnown() }
+
+// decideConsumerRequest returns the state to log, if the result has IsChanged.
+func (p *primary) decideConsumerRequest(now time.Time, request *ConsumerRequest, current record.Consumer, isFound bool) (next record.Consumer, result ConsumerResult) {
+	switch next = current; {
+	case request.Operation == ConsumerList:
+		result.List = p.listConsumers(now)
+		return next, result
+	case request.Operation == ConsumerDelete:
+		result.IsChanged = isFound
+		return record.Consumer{Name: request.Name, IsDeleted: true}, result
+	case request.Operation == ConsumerCreate && isFound && !request.Settings.Reset:
+	case request.Operation == ConsumerCreate:
+		next = record.Consumer{
+			Name: request.Name, Owner: cmp.Or(request.Settings.Owner, current.Owner, request.Certificate),
+			ID: uint64(p.sequencer.end.Position) + uint64(len(p.sequencer.open)),
+		}
+		if next.NextOffset, result.Refusal = p.findConsumerStart(now, &request.Settings); !isFound && len(p.sequencer.producers.Consumers.List()) >= consumers.MaxCount {
+			result.Refusal = wire.NewError(wire.CodeTooLarge, "the log has %d consumers, which is the limit; delete one first", consumers.MaxCount)
+		}
+		result.IsChanged = true
+	case !isFound:
+		result.Refusal = wire.NewError(wire.CodeUnknownConsumer, "the log has no consumer %q; create it with `epochlog consumer create %[1]s`", request.Name)
+	default:
+		result.Refusal = p.checkConsumerUse(request, &current)
+		if end := request.Commit.Cursor.Offset + 1; result.Refusal == nil && request.Operation == ConsumerCommit && end > current.NextOffset {
+			hadHold := consumers.GetHold(&current, p.node.GetConfiguration()) != ids.UnboundedOffset
+			next.NextOffset, next.IsHoldDropped, result.IsChanged = end, !hadHold && end < p.findFirstHoldable(now), true
+		}
+	}
+	if result.Refusal != nil {
+		return next, ConsumerResult{Refusal: result.Refusal}
+	}
+	if result.IsChanged {
+		next.Term, next.Cluster = p.term, consumers.HashCluster(p.node.GetConfiguration())
+	}
+	result.Consumer = p.newConsumerDescriber(now).describe(&next)
+	return next, result
+}
+
+// checkConsumerUse returns why request may not resume or commit for consumer, or nil.
+func (p *primary) checkConsumerUse(request *ConsumerRequest, consumer *record.Consumer) *wire.Error {
+	switch configuration := p.node.GetConfiguration(); {
+	case !request.IsAdmin && request.Certificate != consumer.Owner:
+		return wire.NewError(wire.CodeForbidden, "consumer %s belongs to certificate %s, not to %s; `epochlog consumer create %[1]s --reset --owner %[3]s --from %[4]d` changes that",
+			consumer.Name, consumer.Owner, request.Certificate, consumer.NextOffset)
+	case consumers.GetState(consumer, configuration, consumers.HashCluster(configuration)) == wire.ConsumerDiverged:
+		return wire.NewError(wire.CodeDiverged, "the log has diverged since consumer %s last committed: an override or a restore may have given up records "+
+			"that it has read, from offset %d on; repair what it has applied, and run `epochlog consumer create %[1]s --reset --from OFFSET`", consumer.Name, consumer.NextOffset)
+	case request.Operation == ConsumerResume:
+		return nil
+	case request.Commit.ID != consumer.ID:
+		return wire.NewError(wire.CodeUnknownConsumer, "consumer %s has ID %d, not %d: it was reset, or deleted and created again; resume it again",
+			consumer.Name, consumer.ID, request.Commit.ID)
+	default:
+		return p.checkSavedCursor(request.Commit.Cursor)
+	}
+}
+
+// checkSavedCursor refuses a cursor that identifies no saved record of this log.
+func (p *primary) checkSavedCursor(cursor wire.Cursor) *wire.Error {
+	switch configuration := p.node.GetConfiguration(); {
+	case cursor.Cluster != "" && !configuration.SharesLog(cursor.Cluster, cursor.Offset+1):
+		return wire.NewError(wire.CodeDiverged, "cursor %s is from another cluster, and cluster %s did not inherit that record", cursor, configuration.Cluster)
+	case cursor.Offset >= p.node.saved.Offset && cursor.Term >= p.term:
+		return wire.NewError(wire.CodeOutOfRange, "cursor %s is beyond the saved offset, which is %d", cursor, p.node.saved.Offset)
+	case cursor.Offset >= p.node.saved.Offset || cursor.Term != p.findTerm(cursor.Offset):
+		return wire.NewError(wire.CodeDiverged, "the log has no record of term %d at offset %d: a failover with data loss replaced it", cursor.Term, cursor.Offset)
+	}
+	return nil
+}
+
+// findConsumerStart returns the first offset of a new consumer.
+func (p *primary) findConsumerStart(now time.Time, settings *wire.ConsumerSettings) (start ids.Offset, refusal *wire.Error) {
+	node := p.node
+	switch {
+	case settings.AtEnd:
+		start = node.saved.Offset
+	case settings.From != nil:
+		start = *settings.From
+	case settings.After != wire.Cursor{}:
+		start, refusal = settings.After.Offset+1, p.checkSavedCursor(settings.After)
+	case node.getUntrimmedOffset() >= node.log.GetState().First.Offset:
+		start = p.findPolicyFirst(now)
+	default:
+		start = node.getUntrimmedOffset()
+	}
+	switch first := p.findFirstHoldable(now); {
+	case refusal != nil:
+	case start > node.saved.Offset:
+		refusal = wire.NewError(wire.CodeOutOfRange, "offset %d is beyond the saved offset, which is %d", start, node.saved.Offset)
+	case start < first && start >= node.getUntrimmedOffset() && start < node.log.GetState().First.Offset:
+		refusal = wire.NewError(wire.CodeUnavailable, "%s has yet to copy offset %d", node.self.Name, start)
+	case start < first:
+		refusal = wire.NewError(wire.CodeReleased, "the nodes do not keep offset %d any more; a consumer can start at offset %d or later", start, first)
+	}
+	return start, refusal
+}
+
+// findPolicyFirst returns the first offset of the policy's window. No limit that this primary has sent lets a node release that.
+func (p *primary) findPolicyFirst(now time.Time) ids.Offset {
+	node := p.node
+	start := node.log.FindSegmentStart(node.keeper.FindPolicyStart(new(node.describeReplica(now))))
+	return min(node.saved.Offset, max(node.getUntrimmedOffset(), start.Offset, node.GetConfiguration().GetConsumerFloor()))
+}
+
+// findFirstHoldable returns the lowest offset at which a hold can start.
+func (p *primary) findFirstHoldable(now time.Time) ids.Offset {
+	return min(p.findPolicyFirst(now), p.findConsumerHold())
+}
+
+// flushConsumerEntries runs at each tick. Until then the entries wait for the batch of an append, and cost no flush of their own.
+func (p *primary) flushConsumerEntries(now time.Time) {
+	if p.sequencer.hasConsumerEntries {
+		p.node.requestFlush()
+		p.sealOpenBatch(now)
+	}
+}
+
+// resolveConsumerWaiters compares positions, because the entries of consumers take no offset.
+func (p *primary) resolveConsumerWaiters() {
+	count := 0
+	for ; count < len(p.consumerWaiters) && p.consumerWaiters[count].end <= p.node.saved.Position; count++ {
+		p.consumerWaiters[count].done(nil)
+	}
+	p.consumerWaiters = slices.Delete(p.consumerWaiters, 0, count)
+}
+
+func (p *primary) abandonConsumerWaiters() {
+	for _, waiter := range p.consumerWaiters {
+		waiter.done(wire.NewError(wire.CodeDeposed, "the primary lost its term before the request was saved"))
+	}
+	p.consumerWaiters = nil
+}
