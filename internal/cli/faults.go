@@ -23,6 +23,7 @@ import (
 
 // harnessFlags describe the load and the temporary cluster of a `faults` command.
 type harnessFlags struct {
+	consumerCount     int
 	rate, connections int
 	directory         string
 	topology          string
@@ -56,6 +57,7 @@ func (f *harnessFlags) addMixFlags(command *cobra.Command) {
 	command.Flags().Lookup("rate").Usage = "records per second from --connections"
 	command.Flags().IntVar(&f.logCount, "logs", 1, "number of logs, with default; the others together get as much load again")
 	command.Flags().IntVar(&f.sharedWriters, "shared-writers", 2000, "number of further goroutines that share two clients")
+	command.Flags().IntVar(&f.consumerCount, "consumers", 0, "number of named consumers of each log, which pause, resume and commit")
 	command.Flags().Var(&f.maxRecordBytes, "max-record-bytes", "largest size in the mix of records (0: all have 1 KiB)")
 }
 
@@ -68,7 +70,7 @@ func (f *harnessFlags) addClusterFlags(command *cobra.Command) {
 func (f *harnessFlags) getSessionOptions(contextPath string) faults.Options {
 	return faults.Options{
 		ContextPath: contextPath, Directory: f.directory, Rate: f.rate, Connections: f.connections, LogCount: f.logCount,
-		RecordBytes: experiment.RecordBytes, MaxRecordBytes: int(f.maxRecordBytes), SharedWriters: f.sharedWriters,
+		RecordBytes: experiment.RecordBytes, MaxRecordBytes: int(f.maxRecordBytes), SharedWriters: f.sharedWriters, ConsumerCount: f.consumerCount,
 	}
 }
 

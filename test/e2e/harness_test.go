@@ -62,7 +62,7 @@ func TestFaultsRunChecksEveryPromise(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	report := decodeJSON[history.Report](t, s.run("", "faults run --seed 1 --duration 1s --max-pause 5s"+lightLoad))
-	if len(report.Verdicts) != 16 || report.Saved == 0 || report.Epochs < 2 {
+	if len(report.Verdicts) != 17 || report.Saved == 0 || report.Epochs < 2 {
 		t.Fatalf("the report is %+v, expected 15 verdicts, appends and changes", report)
 	}
 	expectEmptyDirectory(t, s.directory)

@@ -23,6 +23,7 @@ const (
 	checkOperators    check = "operator results"
 	checkFailover     check = "failover"
 	checkHolds        check = "holds"
+	checkConsumers    check = "consumers"
 	checkHistory      check = "history"
 	checkCopies       check = "copies"
 	checkSites        check = "sites"

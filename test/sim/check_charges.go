@@ -60,5 +60,8 @@ func findLargestCharge(status *wire.PrimaryStatus) (chargedBytes int64) {
 	for _, standby := range status.Standbys {
 		chargedBytes = max(chargedBytes, standby.HeldBytes)
 	}
+	if status.Consumers != nil {
+		chargedBytes = max(chargedBytes, status.Consumers.HeldBytes)
+	}
 	return max(chargedBytes, status.HandoverBytes)
 }

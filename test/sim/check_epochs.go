@@ -168,6 +168,9 @@ func (s *logSimulation) checkMembers(previous, next *topology.View, change topol
 	if change.Kind == topology.KindDropHold {
 		s.checkDroppedHold(previous, change)
 	}
+	if change.Kind == topology.KindDropConsumerHolds {
+		s.checkDroppedConsumerHolds(previous, change)
+	}
 	if change.Kind == topology.KindDropHold || isAdmission {
 		// Its log may be discarded from now on.
 		name := change.Name + change.Member.Name

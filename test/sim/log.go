@@ -24,6 +24,8 @@ type logSimulation struct {
 	checkedConfigurations map[*topology.View]bool
 	lastSavedCall         *call
 	ledger                ledger
+	// areConsumerHoldsVerified is set after the faults, and makes the consumers delete themselves.
+	areConsumerHoldsVerified bool
 
 	// What the fault model depends on.
 	proposals         [][]topology.Process
@@ -107,4 +109,5 @@ func (s *logSimulation) startLoad() {
 		s.runWithStream(s.deriveLogStream(fmt.Sprint("reader ", index)), (&reader{sim: s}).run)
 	}
 	s.runWithStream(s.deriveLogStream("bounds"), s.queryBounds)
+	s.startConsumers()
 }

@@ -46,6 +46,7 @@ type parameters struct {
 	maxDriftPPM         int64
 
 	writerCount, readerCount     int
+	consumerCount                int
 	appendInterval, readInterval time.Duration
 	minRecordBytes               int
 	maxRecordBytes               int

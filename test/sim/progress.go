@@ -307,6 +307,9 @@ func (s *logSimulation) findUnfinishedHistoryWork() string {
 	if newest.IsDeleted {
 		return ""
 	}
+	if problem := s.findUnfinishedConsumerWork(); problem != "" {
+		return problem
+	}
 	if s.id != ids.DefaultLog {
 		if problem := s.findUndeletedFiles(); problem != "" {
 			return problem

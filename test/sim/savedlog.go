@@ -58,11 +58,14 @@ type timeline struct {
 	// lastCalls holds the latest saved call of each writer.
 	lastCalls map[*producer.Producer]*call
 	// offsets holds the offset of each saved call.
-	offsets map[*call]ids.Offset
+	offsets   map[*call]ids.Offset
+	consumers map[string]savedConsumer
 }
 
 func (s *logSimulation) startTimeline(forcedTerm ids.Term) {
-	s.timelines = append(s.timelines, &timeline{forcedTerm: forcedTerm, lastCalls: map[*producer.Producer]*call{}, offsets: map[*call]ids.Offset{}})
+	s.timelines = append(s.timelines, &timeline{
+		forcedTerm: forcedTerm, lastCalls: map[*producer.Producer]*call{}, offsets: map[*call]ids.Offset{}, consumers: map[string]savedConsumer{},
+	})
 }
 
 // findTimeline returns the timeline that the primary of term extends.
@@ -131,6 +134,7 @@ func (s *logSimulation) recordSaved(claimant *nodeShell, tip *batch) {
 	for _, b := range slices.Backward(added) {
 		t.batches, t.savedAt, t.savingTerms = append(t.batches, b), append(t.savedAt, s.now), append(t.savingTerms, tip.Term)
 		s.checkSavedRecords(t, b)
+		s.recordSavedConsumers(t, b)
 	}
 	if t == s.getNewestTimeline() {
 		if s.ledger.floor == ids.UnboundedPoint {

@@ -6,7 +6,7 @@
 //	the world     scheduler, random, host, network, socket, disk
 //	the shells    hostshell, node, diskrequests, link, witness
 //	each log      log, replica
-//	the users     writer, reader, operator
+//	the users     writer, reader, consumer, operator
 //	the faults    parameters, plan, faults, faultmodel
 //	the checks    savedlog, check_node, check_epochs, check_calls, progress
 package sim

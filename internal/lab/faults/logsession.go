@@ -35,6 +35,7 @@ type logSession struct {
 	// isDeleting is set before the first request to delete the log.
 	isDeleting atomic.Bool
 
+	consumers     []*consumerCheck
 	sharedClients []*client.Client
 	// largeRecordMutex is held for each append of a large record.
 	largeRecordMutex sync.Mutex
@@ -97,8 +98,10 @@ func (s *logSession) connect(ctx context.Context, roots []*client.Client) error 
 		s.sharedClients = append(s.sharedClients, shared)
 	}
 	bounds, err := s.client.GetBounds(ctx)
-	s.startOffset = bounds.SavedOffset
-	return err
+	if s.startOffset = bounds.SavedOffset; err != nil {
+		return err
+	}
+	return s.createConsumers(ctx)
 }
 
 // newWriterClient gives a writer a connection of its own or, half of the time, a handle on those that the named logs share.
@@ -118,6 +121,7 @@ func (s *logSession) startLoad(ctx context.Context) {
 	s.readers.Go(func() { s.querySavedOffsetRepeatedly(reading, s.client) })
 	if !s.options.ExternalWriter {
 		s.startReaders(reading)
+		s.startConsumers(writing)
 		s.startWriters(writing, calling, s.connectWriters(ctx))
 		if s.options.SharedWriters > 0 {
 			s.startSharedWriters(writing, calling)
@@ -154,6 +158,9 @@ func (s *logSession) stopLoad(ctx context.Context, timeout time.Duration) error 
 	_, recoveryErr := devcluster.WaitForStatus(recovering, s.admin, devcluster.FindHealthProblem)
 	s.writers.Wait()
 	firstRetained := s.checker.GetFloor()
+	if recoveryErr == nil {
+		recoveryErr = s.finishConsumers(recovering)
+	}
 	if recoveryErr == nil {
 		firstRetained, recoveryErr = s.checkFinalState(ctx)
 	}

@@ -26,6 +26,7 @@ const (
 
 	maxSharedWriters = 100_000
 	maxRecordBytes   = 16 << 20
+	maxConsumerCount = 100
 	maxLogCount      = 200
 )
 
@@ -45,6 +46,8 @@ type Options struct {
 	// SharedWriters is the number of further goroutines that share two clients with
 	// small buffers, to append, pipeline, query the bounds and read.
 	SharedWriters int
+	// ConsumerCount is the number of named consumers of each log. Each pauses, resumes on any node, and commits.
+	ConsumerCount int
 	// MaxPause defaults to PromisedMaxPause.
 	MaxPause time.Duration
 	// ExternalFaults must be set unless every fault goes through an Injector.
@@ -59,6 +62,8 @@ func (o Options) Validate() error {
 	switch {
 	case o.LogCount < 0 || o.LogCount > maxLogCount:
 		return fmt.Errorf("the number of logs is %d, expected 1 to %d", o.LogCount, maxLogCount)
+	case o.ConsumerCount < 0 || o.ConsumerCount > maxConsumerCount || o.ConsumerCount > 0 && o.ExternalWriter:
+		return fmt.Errorf("the number of consumers is %d, expected 0 to %d, and 0 with an external writer", o.ConsumerCount, maxConsumerCount)
 	case o.ExternalWriter: // The load options are unused.
 	case o.Rate < 1 || o.Connections < 1:
 		return fmt.Errorf("rate (%d) and connections (%d) must be positive", o.Rate, o.Connections)

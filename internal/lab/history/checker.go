@@ -107,6 +107,15 @@ func (c *Checker) RecordCheck(promise Promise, failure error) {
 	c.report.check(promise, failure == nil, "%v", failure)
 }
 
+// RecordResumption records that a consumer was resumed at offset next. Its commits were acknowledged up to the
+// offset acknowledged, and requested up to requested.
+func (c *Checker) RecordResumption(name string, next, acknowledged, requested ids.Offset) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.check(PromiseConsumerResumes, acknowledged <= next && next <= requested,
+		"consumer %s resumes at offset %d, expected %d to %d", name, next, acknowledged, requested)
+}
+
 // RecordDeletion records that the log's deletion has returned. No later call may be acknowledged, or learn the log's end.
 func (c *Checker) RecordDeletion() {
 	c.mutex.Lock()

@@ -151,6 +151,7 @@ func TestCorrectHistoryPassesAndExercisesEveryPromise(t *testing.T) {
 	s.RecordRead("d", 5, 5, []byte("short"))
 	s.RecordSaved(s.BeginAppend(nil), 6)
 	s.RecordRead("d", 6, 6, nil)
+	s.RecordResumption("billing", 3, 2, 4)
 	s.options.Faults.RecordFault("d", EffectDiskReplaced)
 	s.dropHold()
 	s.removeAsyncStandby()
@@ -410,5 +411,14 @@ func BenchmarkAppendAndRead(b *testing.B) {
 	}
 	if report, err := s.Finish(0); err != nil || !report.IsPassing() {
 		b.Fatalf("report is %+v with error %v, expected a pass", report, err)
+	}
+}
+
+func TestConsumerThatResumesOutsideItsCommitsIsAViolation(t *testing.T) {
+	for _, next := range []ids.Offset{1, 5} {
+		s := newScript(t)
+		if s.RecordResumption("billing", next, 2, 4); s.IsPassing() {
+			t.Errorf("a resumption at offset %d passed, expected only 2 to 4", next)
+		}
 	}
 }

@@ -27,6 +27,7 @@ const (
 	PromiseHistoryKept
 	PromiseLogsIsolated
 	PromiseSurvivesSiteLoss
+	PromiseConsumerResumes
 )
 
 var promiseDescriptions = [...]string{
@@ -46,6 +47,7 @@ var promiseDescriptions = [...]string{
 	"no routine change removes log that a history window covers",
 	"logs are isolated, also from a deleted one of the same name",
 	"with sync_sites = 2, the loss of a site loses and stops nothing",
+	"a consumer resumes at its committed cursor, and its hold keeps the log",
 }
 
 const maxExampleCount = 5
