@@ -90,6 +90,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [dialing](dialing.md) | How does a dial survive a slow nameserver, and reach the link emulator? |
 | [control-connections](control-connections.md) | How are a killed process and a healed partition detected quickly? |
 | **Clients** | |
+| [named-consumers](named-consumers.md) | Where is a consumer's cursor, what does its hold keep, and what does a commit cost the writers? |
 | [conditional-append-cursors](conditional-append-cursors.md) | What does a condition mean once offsets were reused? |
 | [client-producer](client-producer.md) (partly replaced) | How does the Go client pipeline, retry, and tell refused from unknown? |
 | [failover-time](failover-time.md) | Where does a change of primary spend its time? |
