@@ -60,7 +60,7 @@ type Consumer struct {
 }
 
 // ResumeConsumer returns the consumer at its last committed cursor. The Client's certificate must be its owner's or an admin's.
-// It fails with [ErrUnknownConsumer], or with [ErrDiverged] from an override or a restore until the consumer is reset.
+// It fails with [ErrUnknownConsumer], or with [ErrDiverged] from an override until the consumer is reset.
 func (c *Client) ResumeConsumer(ctx context.Context, name string) (*Consumer, error) {
 	var reply wire.ConsumerReply
 	if _, err := c.callPrimary(ctx, consumerCall{method: http.MethodPost, name: name, action: "/resume", reply: &reply}); err != nil {

@@ -43,7 +43,8 @@ archived ones. Released clients and HTTP need no change. A node without a direct
 
 The first guess was that a cursor's term would detect an override, as it does for a reader. It cannot: the override also removes the commits that
 follow the lost records, so the stored cursor is always valid, and the consumer would skip nothing but keep the effects of lost records.
-Each state has the term and the cluster in which it was written, and any later forced term makes the consumer diverged, even if nothing was lost.
+Each state has the term in which it was written, and any later forced term makes the consumer diverged, even if nothing was lost.
+It also had a hash of the cluster, for restores, until a test showed that a restore writes a new checkpoint, and so has no consumers.
 
 ## The cost of commits
 

@@ -60,8 +60,8 @@ func newConsumerCreateCommand() *cobra.Command {
 after its cursor, through trims and beyond the history window. That hold is dropped
 when it passes max_hold_bytes, or before it would fill a disk.
 
-An existing consumer stays as it is, unless --reset is given. After an override or
-a restore, every consumer is diverged, and needs --reset.
+An existing consumer stays as it is, unless --reset is given. After an override,
+every consumer is diverged, and needs --reset.
 
 It needs the writer role and the right to trim. Only the owner or an admin may
 resume the consumer.`,

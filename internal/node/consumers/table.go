@@ -74,16 +74,11 @@ func GetHold(consumer *record.Consumer, configuration *topology.Configuration) i
 	return consumer.NextOffset
 }
 
-// HashCluster returns record.Consumer.Cluster for a state that is written under configuration.
-func HashCluster(configuration *topology.Configuration) uint32 {
-	return uint32(wire.HashCluster(configuration.Cluster))
-}
-
-// GetState takes the result of HashCluster. An override or a restore removes a consumer's last commits together with the
+// GetState takes any later override for a divergence. That removes a consumer's last commits together with the
 // records that they cover, so the stored cursor is always in the log, and cannot show what the consumer has read since.
-func GetState(consumer *record.Consumer, configuration *topology.Configuration, clusterHash uint32) wire.ConsumerState {
+func GetState(consumer *record.Consumer, configuration *topology.Configuration) wire.ConsumerState {
 	switch {
-	case consumer.Cluster != clusterHash || !configuration.KeepsSavedLogOf(consumer.Term):
+	case !configuration.KeepsSavedLogOf(consumer.Term):
 		return wire.ConsumerDiverged
 	case GetHold(consumer, configuration) == ids.UnboundedOffset:
 		return wire.ConsumerHoldDropped

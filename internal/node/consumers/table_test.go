@@ -25,16 +25,15 @@ func TestHoldIsThatOfTheSlowestConsumerAboveTheFloor(t *testing.T) {
 	require.Equal(t, "hold of no consumer", table.FindHold(&topology.Configuration{}), ids.UnboundedOffset)
 }
 
-func TestConsumerDivergesAtAnOverrideOrARestore(t *testing.T) {
-	consumer := &record.Consumer{Name: "a", Term: 5, Cluster: HashCluster(&topology.Configuration{Cluster: "original"})}
+func TestConsumerDivergesAtALaterOverride(t *testing.T) {
+	consumer := &record.Consumer{Name: "a", Term: 5}
 	for _, test := range []struct {
 		configuration topology.Configuration
 		expected      wire.ConsumerState
 	}{
-		{topology.Configuration{Cluster: "original", Term: 9, ForcedTerm: 5}, wire.ConsumerActive},
-		{topology.Configuration{Cluster: "original", Term: 9, ForcedTerm: 6}, wire.ConsumerDiverged},
-		{topology.Configuration{Cluster: "restored", Term: 9}, wire.ConsumerDiverged},
+		{topology.Configuration{Term: 9, ForcedTerm: 5}, wire.ConsumerActive},
+		{topology.Configuration{Term: 9, ForcedTerm: 6}, wire.ConsumerDiverged},
 	} {
-		require.Equal(t, "state", GetState(consumer, &test.configuration, HashCluster(&test.configuration)), test.expected)
+		require.Equal(t, "state", GetState(consumer, &test.configuration), test.expected)
 	}
 }

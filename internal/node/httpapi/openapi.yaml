@@ -242,7 +242,7 @@ paths:
       operationId: resumeConsumer
       x-log-path: /v1/logs/{log}/consumers/{consumer}/resume
       summary: Get a consumer's committed cursor and its id, on the primary
-      description: Only its owner or an admin may. It fails with diverged from an override or a restore until a reset.
+      description: Only its owner or an admin may. It fails with diverged from an override until a reset.
       tags: [data]
       x-role: reader
       x-served-by: [node]

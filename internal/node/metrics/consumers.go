@@ -13,7 +13,7 @@ var consumerSummaryGauges = newGaugeGroup([]string{"log"}, []gauge[*wire.Consume
 	{"consumers", "Named consumers of the log.", func(s *wire.ConsumerSummary) float64 { return float64(s.Count) }},
 	{"consumers_hold_dropped", "Consumers for which the nodes keep no log any more.",
 		func(s *wire.ConsumerSummary) float64 { return float64(s.HoldDroppedCount) }},
-	{"consumers_diverged", "Consumers that need a reset after an override or a restore.",
+	{"consumers_diverged", "Consumers that need a reset after an override.",
 		func(s *wire.ConsumerSummary) float64 { return float64(s.DivergedCount) }},
 })
 

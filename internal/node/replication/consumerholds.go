@@ -19,7 +19,7 @@ func (p *primary) hasConsumers() bool {
 	return p.sequencer.producers != nil && len(p.sequencer.producers.Consumers.List()) > 0
 }
 
-// mustEnableConsumers is also true if the witnesses have lost that change, or the log was restored into a new cluster.
+// mustEnableConsumers is also true if the witnesses have lost that change.
 func (p *primary) mustEnableConsumers() bool {
 	return !p.node.GetConfiguration().HasConsumers && (p.isEnablingConsumers || p.hasConsumers())
 }
@@ -53,11 +53,10 @@ type consumerDescriber struct {
 	primary     *primary
 	replica     history.Replica
 	policyStart ids.Position
-	clusterHash uint32
 }
 
 func (p *primary) newConsumerDescriber(now time.Time) *consumerDescriber {
-	d := &consumerDescriber{primary: p, replica: p.node.describeReplica(now), clusterHash: consumers.HashCluster(p.node.GetConfiguration())}
+	d := &consumerDescriber{primary: p, replica: p.node.describeReplica(now)}
 	d.policyStart = p.node.keeper.FindPolicyStart(&d.replica)
 	return d
 }
@@ -65,7 +64,7 @@ func (p *primary) newConsumerDescriber(now time.Time) *consumerDescriber {
 func (d *consumerDescriber) describe(consumer *record.Consumer) wire.ConsumerStatus {
 	configuration, next := d.replica.Configuration, consumer.NextOffset
 	status := wire.ConsumerStatus{
-		Name: consumer.Name, ID: consumer.ID, Owner: consumer.Owner, State: consumers.GetState(consumer, configuration, d.clusterHash),
+		Name: consumer.Name, ID: consumer.ID, Owner: consumer.Owner, State: consumers.GetState(consumer, configuration),
 		NextOffset: next, LagRecords: uint64(d.replica.Saved.Offset - min(d.replica.Saved.Offset, next)),
 		HeldBytes: d.primary.node.keeper.MeasureConsumerHold(&d.replica, d.policyStart, consumers.GetHold(consumer, configuration)),
 	}
@@ -98,7 +97,7 @@ func (p *primary) summarizeConsumers(now time.Time) *wire.ConsumerSummary {
 	}
 	for index := range all {
 		consumer := &all[index]
-		switch consumers.GetState(consumer, configuration, describer.clusterHash) {
+		switch consumers.GetState(consumer, configuration) {
 		case wire.ConsumerDiverged:
 			summary.DivergedCount++
 		case wire.ConsumerHoldDropped:

@@ -159,7 +159,7 @@ func (p *primary) decideConsumerRequest(now time.Time, request *ConsumerRequest,
 		return next, ConsumerResult{Refusal: result.Refusal}
 	}
 	if result.IsChanged {
-		next.Term, next.Cluster = p.term, consumers.HashCluster(p.node.GetConfiguration())
+		next.Term = p.term
 	}
 	result.Consumer = p.newConsumerDescriber(now).describe(&next)
 	return next, result
@@ -171,8 +171,8 @@ func (p *primary) checkConsumerUse(request *ConsumerRequest, consumer *record.Co
 	case !request.IsAdmin && request.Certificate != consumer.Owner:
 		return wire.NewError(wire.CodeForbidden, "consumer %s belongs to certificate %s, not to %s; `epochlog consumer create %[1]s --reset --owner %[3]s --from %[4]d` changes that",
 			consumer.Name, consumer.Owner, request.Certificate, consumer.NextOffset)
-	case consumers.GetState(consumer, configuration, consumers.HashCluster(configuration)) == wire.ConsumerDiverged:
-		return wire.NewError(wire.CodeDiverged, "the log has diverged since consumer %s last committed: an override or a restore may have given up records "+
+	case consumers.GetState(consumer, configuration) == wire.ConsumerDiverged:
+		return wire.NewError(wire.CodeDiverged, "the log has diverged since consumer %s last committed: an override may have given up records "+
 			"that it has read, from offset %d on; repair what it has applied, and run `epochlog consumer create %[1]s --reset --from OFFSET`", consumer.Name, consumer.NextOffset)
 	case request.Operation == ConsumerResume:
 		return nil

@@ -10,7 +10,7 @@ func (l *findingList) diagnoseConsumers(status *Status) {
 	}
 	if summary.DivergedCount > 0 {
 		l.add(SeverityWarning, "consumer_diverged", command, "%d consumer(s) cannot resume until they are reset, because "+
-			"an override or a restore may have given up records that they have read", summary.DivergedCount)
+			"an override may have given up records that they have read", summary.DivergedCount)
 	}
 	if summary.HoldDroppedCount > 0 {
 		l.add(SeverityWarning, "consumer_hold_dropped", command, "the nodes keep no log for %d consumer(s), which fell too far behind; "+

@@ -12,8 +12,8 @@ const (
 	consumerHoldDropped
 )
 
-// Consumer is the state of a named consumer. It is encoded as uvarints for the flags, ID, NextOffset, Term
-// and Cluster, and then Name and Owner, each with a uvarint length.
+// Consumer is the state of a named consumer. It is encoded as uvarints for the flags, ID, NextOffset
+// and Term, and then Name and Owner, each with a uvarint length.
 type Consumer struct {
 	Name string
 	// Owner is the name of the certificates that may commit.
@@ -22,9 +22,8 @@ type Consumer struct {
 	ID uint64
 	// NextOffset follows the last record that it has committed.
 	NextOffset ids.Offset
-	// Term and Cluster, a hash of the cluster's ID, say where this state was written.
-	Term    ids.Term
-	Cluster uint32
+	// Term is that in which this state was written.
+	Term ids.Term
 	// IsHoldDropped is true if it has committed since its hold was dropped, without regaining one.
 	IsHoldDropped bool
 	// IsDeleted makes this state a tombstone.
@@ -39,7 +38,7 @@ func (c *Consumer) appendTo(buffer []byte) []byte {
 	if c.IsHoldDropped {
 		flags |= consumerHoldDropped
 	}
-	for _, field := range [...]uint64{flags, c.ID, uint64(c.NextOffset), uint64(c.Term), uint64(c.Cluster)} {
+	for _, field := range [...]uint64{flags, c.ID, uint64(c.NextOffset), uint64(c.Term)} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(c.Name))), c.Name...)
@@ -49,7 +48,7 @@ func (c *Consumer) appendTo(buffer []byte) []byte {
 func (d *Decoder) readConsumer() (c Consumer) {
 	flags := d.ReadUvarint()
 	c.IsDeleted, c.IsHoldDropped = flags&consumerDeleted != 0, flags&consumerHoldDropped != 0
-	c.ID, c.NextOffset, c.Term, c.Cluster = d.ReadUvarint(), ids.Offset(d.ReadUvarint()), ids.Term(d.ReadUvarint()), uint32(d.ReadUvarint())
+	c.ID, c.NextOffset, c.Term = d.ReadUvarint(), ids.Offset(d.ReadUvarint()), ids.Term(d.ReadUvarint())
 	c.Name = string(d.ReadBytes(d.ReadUvarint()))
 	c.Owner = string(d.ReadBytes(d.ReadUvarint()))
 	d.failed = d.failed || c.Name == ""

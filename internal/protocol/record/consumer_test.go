@@ -11,7 +11,7 @@ import (
 func listSampleConsumers() (consumers []Consumer) {
 	for nameBytes := 1; nameBytes <= 63; nameBytes++ { // The last piece has every length.
 		consumers = append(consumers, Consumer{
-			Name: strings.Repeat("n", nameBytes), Owner: strings.Repeat("o", 63*(nameBytes%2)), ID: 1 << 50, NextOffset: 7, Term: 1 << 41, Cluster: 1<<32 - 1,
+			Name: strings.Repeat("n", nameBytes), Owner: strings.Repeat("o", 63*(nameBytes%2)), ID: 1 << 50, NextOffset: 7, Term: 1 << 41,
 			IsHoldDropped: nameBytes%3 == 0, IsDeleted: nameBytes%5 == 0,
 		})
 	}

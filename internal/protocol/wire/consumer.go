@@ -13,7 +13,7 @@ const (
 	ConsumerActive ConsumerState = "active"
 	// ConsumerHoldDropped has none, and can read only what a window or the archive still has.
 	ConsumerHoldDropped ConsumerState = "hold_dropped"
-	// ConsumerDiverged may have read records that an override or a restore gave up. It needs a reset.
+	// ConsumerDiverged may have read records that an override gave up. It needs a reset.
 	ConsumerDiverged ConsumerState = "diverged"
 )
 
