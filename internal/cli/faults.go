@@ -23,6 +23,7 @@ import (
 
 // harnessFlags describe the load and the temporary cluster of a `faults` command.
 type harnessFlags struct {
+	consumerCount     int
 	rate, connections int
 	directory         string
 	topology          string
@@ -58,6 +59,7 @@ func (f *harnessFlags) addMixFlags(command *cobra.Command) {
 	command.Flags().IntVar(&f.logCount, "logs", 1, "number of logs, with default; the others together get as much load again")
 	command.Flags().BoolVar(&f.fencesWriters, "writer-fences", false, "add a log that several writers keep taking over from each other")
 	command.Flags().IntVar(&f.sharedWriters, "shared-writers", 2000, "number of further goroutines that share two clients")
+	command.Flags().IntVar(&f.consumerCount, "consumers", 0, "number of named consumers of each log, which pause, resume and commit")
 	command.Flags().Var(&f.maxRecordBytes, "max-record-bytes", "largest size in the mix of records (0: all have 1 KiB)")
 }
 
@@ -71,7 +73,7 @@ func (f *harnessFlags) getSessionOptions(contextPath string) faults.Options {
 	return faults.Options{
 		ContextPath: contextPath, Directory: f.directory, Rate: f.rate, Connections: f.connections, LogCount: f.logCount,
 		RecordBytes: experiment.RecordBytes, MaxRecordBytes: int(f.maxRecordBytes), SharedWriters: f.sharedWriters,
-		FencesWriters: f.fencesWriters,
+		FencesWriters: f.fencesWriters, ConsumerCount: f.consumerCount,
 	}
 }
 

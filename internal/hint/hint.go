@@ -12,6 +12,7 @@ import (
 var concernsLog = map[string]bool{
 	"append": true, "read": true, "trim": true, "trust-offsets": true, "bench": true, "bench tail": true,
 	"writer fence": true, "writer unfence": true,
+	"consumer create": true, "consumer list": true, "consumer delete": true,
 	"status": true, "check": true, "history": true, "verify": true, "dashboard": true, "switchover": true,
 	"failover": true, "failover pause": false, "failover resume": false,
 	"policy show": true, "policy set": true, "standby set": true, "standby resync": true,

@@ -25,6 +25,8 @@ type logSimulation struct {
 	takeovers             []*takeover
 	lastSavedCall         *call
 	ledger                ledger
+	// areConsumerHoldsVerified is set after the faults, and makes the consumers delete themselves.
+	areConsumerHoldsVerified bool
 
 	// What the fault model depends on.
 	proposals         [][]topology.Process
@@ -108,4 +110,5 @@ func (s *logSimulation) startLoad() {
 		s.runWithStream(s.deriveLogStream(fmt.Sprint("reader ", index)), (&reader{sim: s}).run)
 	}
 	s.runWithStream(s.deriveLogStream("bounds"), s.queryBounds)
+	s.startConsumers()
 }

@@ -28,6 +28,7 @@ const (
 	PromiseLogsIsolated
 	PromiseSurvivesSiteLoss
 	PromiseWriterFenced
+	PromiseConsumerResumes
 )
 
 var promiseDescriptions = [...]string{
@@ -48,6 +49,7 @@ var promiseDescriptions = [...]string{
 	"logs are isolated, also from a deleted one of the same name",
 	"with sync_sites = 2, the loss of a site loses and stops nothing",
 	"after a writer fence, only its token appends or trims",
+	"a consumer resumes at its committed cursor, and its hold keeps the log",
 }
 
 const maxExampleCount = 5

@@ -126,8 +126,8 @@ paths:
         - {name: follow, in: query, schema: {type: boolean}, description: Wait for new records instead of ending at the saved offset.}
         - name: encoding
           in: query
-          schema: {type: string, enum: [base64, text], default: base64}
-          description: With text, a record that is valid UTF-8 has the field text, and any other has base64.
+          schema: {type: string, enum: [base64, text, binary], default: base64}
+          description: With text, a record that is valid UTF-8 has the field text, and any other has base64. With binary, the response is application/vnd.epochlog.stream.
         - name: since
           in: query
           schema: {type: string}
@@ -155,6 +155,13 @@ paths:
                   - $ref: "#/components/schemas/RecordLine"
                   - $ref: "#/components/schemas/ProgressLine"
                   - $ref: "#/components/schemas/FinalLine"
+            application/vnd.epochlog.stream:
+              schema:
+                type: string
+                format: binary
+                description: |
+                  Frames, each a big-endian 32-bit length and that many bytes. A frame is a record, unless the highest bit of
+                  its length is set. It then holds a RecordsLine, a ProgressLine or a FinalLine.
         default: {$ref: "#/components/responses/Error"}
 
   /v1/records/{offset}:
@@ -175,6 +182,7 @@ paths:
           description: The record.
           headers:
             Epochlog-Crc32: {schema: {type: integer, format: int64}, description: "The CRC-32 of the record, as in zlib."}
+            Epochlog-Cursor: {schema: {$ref: "#/components/schemas/Cursor"}}
             Epochlog-Term: {schema: {type: integer}}
             Epochlog-Time: {schema: {type: string, format: date-time}}
             Epochlog-Continued: {schema: {type: boolean}, description: Present if the next record was stored atomically with this one.}
@@ -182,6 +190,93 @@ paths:
             Epochlog-Lag-Bytes: {schema: {type: integer}}
             Epochlog-Lag-Seconds: {schema: {type: number}, description: Absent if unknown.}
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/consumers:
+    get:
+      operationId: listConsumers
+      x-log-path: /v1/logs/{log}/consumers
+      summary: List the named consumers, on the primary
+      description: The list is linearizable.
+      tags: [data]
+      x-role: reader
+      x-served-by: [node]
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerList"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/consumers/{consumer}:
+    post:
+      operationId: createConsumer
+      x-log-path: /v1/logs/{log}/consumers/{consumer}
+      summary: Create or reset a named consumer, on the primary
+      description: It needs the right to trim. Without reset, an existing consumer stays as it is.
+      tags: [data]
+      x-role: writer
+      x-served-by: [node]
+      parameters:
+        - $ref: "#/components/parameters/Consumer"
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerSettings"}}}
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteConsumer
+      x-log-path: /v1/logs/{log}/consumers/{consumer}
+      summary: Delete a named consumer, on the primary
+      description: It needs the right to trim, and succeeds if there is none.
+      tags: [data]
+      x-role: writer
+      x-served-by: [node]
+      parameters:
+        - $ref: "#/components/parameters/Consumer"
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/consumers/{consumer}/resume:
+    post:
+      operationId: resumeConsumer
+      x-log-path: /v1/logs/{log}/consumers/{consumer}/resume
+      summary: Get a consumer's committed cursor and its id, on the primary
+      description: Only its owner or an admin may. It fails with diverged from an override until a reset.
+      tags: [data]
+      x-role: reader
+      x-served-by: [node]
+      parameters:
+        - $ref: "#/components/parameters/Consumer"
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/consumers/{consumer}/commit:
+    post:
+      operationId: commitConsumer
+      x-log-path: /v1/logs/{log}/consumers/{consumer}/commit
+      summary: Advance a consumer's cursor, on the primary
+      description: It fails as a resumption does, and with unknown_consumer for another id. An earlier cursor changes nothing, so a retry is safe.
+      tags: [data]
+      x-role: reader
+      x-served-by: [node]
+      parameters:
+        - $ref: "#/components/parameters/Consumer"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerCommit"}}}
+      responses:
+        "200":
+          description: The result is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerReply"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/bounds:
@@ -662,6 +757,7 @@ paths:
 
 components:
   parameters:
+    Consumer: {name: consumer, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}}
     ContentDigest:
       name: Content-Digest
       in: header
@@ -743,18 +839,69 @@ components:
       properties:
         first_offset: {$ref: "#/components/schemas/Offset"}
         saved_offset: {$ref: "#/components/schemas/Offset"}
+    ConsumerSettings:
+      type: object
+      description: A consumer starts at the first retained offset, unless one of from, after and at_end is set.
+      properties:
+        from: {$ref: "#/components/schemas/Offset"}
+        after: {$ref: "#/components/schemas/Cursor"}
+        at_end: {type: boolean}
+        owner: {type: string, description: "The name of the certificate that may resume and commit. The default is the present owner, or else the caller."}
+        reset: {type: boolean, description: "Replace an existing consumer, under a new id."}
+    ConsumerCommit:
+      type: object
+      required: [id, cursor]
+      properties:
+        id: {type: integer, format: int64, description: That of the resumption.}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    Consumer:
+      type: object
+      required: [name, id, owner, state, next_offset, lag_records, held_bytes]
+      properties:
+        name: {type: string}
+        id: {type: integer, format: int64}
+        owner: {type: string}
+        state: {type: string, enum: [active, hold_dropped, diverged]}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        next_offset: {$ref: "#/components/schemas/Offset"}
+        lag_records: {type: integer, format: int64}
+        held_bytes: {type: integer, format: int64, description: 0 while the history window keeps its records anyway.}
+    ConsumerReply:
+      type: object
+      required: [changed]
+      properties:
+        consumer: {$ref: "#/components/schemas/Consumer"}
+        changed: {type: boolean, description: False if the request was already in effect.}
+    ConsumerList:
+      type: object
+      required: [consumers]
+      properties:
+        consumers: {type: array, items: {$ref: "#/components/schemas/Consumer"}}
     RecordLine:
       type: object
-      required: [type, offset, term]
+      required: [type, offset, cursor, term]
       properties:
         type: {type: string, enum: [record]}
         offset: {$ref: "#/components/schemas/Offset"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
         term: {type: integer, format: int64}
         time: {type: string, format: date-time, description: "The primary's clock when it sequenced the record."}
         crc32: {type: integer, format: int64, description: "The CRC-32 of the record, as in zlib."}
         continued: {type: boolean, description: Present if the next record was stored atomically with this one.}
         text: {type: string}
         base64: {type: string, format: byte}
+    RecordsLine:
+      type: object
+      description: Precedes count record frames of a binary stream.
+      required: [type, offset, count, cursor, time, crc32]
+      properties:
+        type: {type: string, enum: [records]}
+        offset: {$ref: "#/components/schemas/Offset"}
+        count: {type: integer, minimum: 1}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        time: {type: string, format: date-time}
+        continued: {type: boolean, description: "Present if the read ends inside an append, whose next record is not sent."}
+        crc32: {type: integer, format: int64, description: "The CRC-32 of those frames, lengths included."}
     ProgressLine:
       type: object
       description: Sent first, after each group of records, and twice a second on an idle stream.

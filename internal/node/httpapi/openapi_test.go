@@ -106,6 +106,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		jsonRecord
 		Type   string `json:"type"`
 		Offset uint64 `json:"offset"`
+		Cursor string `json:"cursor"`
 		Term   uint64 `json:"term"`
 		Time   string `json:"time"`
 		CRC32  uint32 `json:"crc32"`
@@ -119,7 +120,9 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 	}
 	values := map[string]any{
 		"Error": Error{}, "Endpoint": wire.Endpoint{}, "AppendResponse": appendResponse{}, "Bounds": wire.Bounds{},
-		"RecordLine": recordLine{}, "ProgressLine": progressLine{}, "FinalLine": finalLine{}, "Lag": lagReport{},
+		"RecordLine": recordLine{}, "RecordsLine": recordsLine{}, "ProgressLine": progressLine{}, "FinalLine": finalLine{}, "Lag": lagReport{},
+		"ConsumerSettings": wire.ConsumerSettings{}, "ConsumerCommit": wire.ConsumerCommit{}, "Consumer": wire.ConsumerStatus{},
+		"ConsumerReply": wire.ConsumerReply{}, "ConsumerList": wire.ConsumerList{},
 		"TrimRequest": admin.TrimRequest{}, "ChangeRequest": admin.ChangeRequest{}, "ChangeOutcome": admin.Outcome{},
 		"HistoryEntry": topology.HistoryEntry{}, "Configuration": configuration{}, "Member": topology.Member{},
 		"Witness": topology.Witness{}, "Revocation": topology.Revocation{}, "Status": admin.Status{}, "MemberStatus": admin.MemberStatus{},

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"iter"
@@ -63,15 +64,18 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 		parameters.recordError("query parameter count is 0, expected a positive integer")
 	}
 	encoding := parameters.getString("encoding")
-	if parameters.has("encoding") && encoding != "base64" && encoding != "text" {
-		parameters.recordError("query parameter encoding is %q, expected base64 or text", encoding)
+	if parameters.has("encoding") && encoding != "base64" && encoding != "text" && encoding != "binary" {
+		parameters.recordError("query parameter encoding is %q, expected base64, text or binary", encoding)
 	}
 	if parameters.err != nil {
 		return parameters.err
 	}
 
 	writer.Header().Set("Epochlog-Cluster", a.formatCursorSuffix())
-	stream := &recordStream{responseSender: responseSender{writer}, prefersText: encoding == "text"}
+	stream := &recordStream{
+		responseSender: responseSender{writer}, cursorSuffix: a.formatCursorSuffix(),
+		prefersText: encoding == "text", isBinary: encoding == "binary",
+	}
 	err := a.readRecords(request, message, stream)
 	switch {
 	case err == nil:
@@ -98,6 +102,10 @@ func (a *nodeAPI) readRecords(request *http.Request, message wire.ReadRequest, s
 func (a *nodeAPI) formatCursorSuffix() string {
 	cursor := wire.Cursor{Term: 1, Cluster: a.process.Cluster}.InLog(a.node.GetLogID(), a.logName)
 	return strings.TrimPrefix(cursor.String(), firstCursorPrefix)
+}
+
+func formatCursor(offset ids.Offset, term ids.Term, suffix string) string {
+	return fmt.Sprintf("%d:%d:%s", offset, term, suffix)
 }
 
 // getPreviousCluster parses a result of formatCursorSuffix, which must be that of this log.
@@ -127,7 +135,7 @@ func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Req
 	}
 	message.From, message.Count, message.RequiresRecord = &offset, 1, true
 
-	sink := &singleRecordSink{responseSender: responseSender{writer}}
+	sink := &singleRecordSink{responseSender: responseSender{writer}, cursorSuffix: a.formatCursorSuffix()}
 	err = a.readRecords(request, message, sink)
 	switch {
 	case sink.isFound:
@@ -142,16 +150,18 @@ func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Req
 // singleRecordSink is the wire.ReadSink that makes one record the response body.
 type singleRecordSink struct {
 	responseSender
-	isFound bool
+	cursorSuffix string
+	isFound      bool
 }
 
 func (s *singleRecordSink) Encode(data *wire.ReadData, output io.Writer) error {
-	return visitRecords(data, func(_ ids.Offset, batch *visitedBatch, content []byte, checksum uint32) error {
+	return visitRecords(data, func(offset ids.Offset, batch *visitedBatch, content []byte, checksum uint32) error {
 		s.isFound = true
 		header := s.writer.Header()
 		header.Set("Content-Type", mediaTypeRecord)
 		header.Set("Content-Length", strconv.Itoa(len(content)))
 		header.Set("Epochlog-Crc32", strconv.FormatUint(uint64(checksum), 10))
+		header.Set("Epochlog-Cursor", formatCursor(offset, batch.Term, s.cursorSuffix))
 		header.Set("Epochlog-Term", strconv.FormatUint(uint64(batch.Term), 10))
 		header.Set("Epochlog-Time", record.FormatTime(batch.UnixNano))
 		if batch.isContinued {
