@@ -413,6 +413,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A rebalance ended with a node short of a replica, or did not end](bugs/bug-rebalance-ends-unevenly.md)
 - [The receiver needed the log's oldest record](bugs/bug-receiver-needs-oldest-record.md)
 - [The receiver's setup could fail forever](bugs/bug-receiver-setup-timeout.md)
+- [`postgres setup` could block the commits of a database that has standbys](bugs/bug-setup-beside-other-standbys.md)
 - [Receivers with different roles count as duplicate standbys](bugs/bug-receivers-with-different-roles.md)
 - [A `max_record_bytes` below 128 KiB stopped every COMMIT](bugs/bug-record-limit-stops-commits.md)
 - [A recovery recycled the WAL that proves its lineage](bugs/bug-recovery-recycles-its-proof.md)

@@ -199,6 +199,28 @@ func TestPostgresSetupLeavesRestartsAndTheOperatorsRules(t *testing.T) {
 	other.expectValue("SELECT count(*)::text FROM pg_file_settings WHERE sourcefile LIKE '%auto.conf'", "0")
 }
 
+func TestPostgresSetupKeepsWhatOtherStandbysNeed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments)
+	f.writeFile("primary/postgresql.conf", "synchronous_commit = remote_apply\npassword_encryption = md5\n")
+	primary := f.startServer("primary").awaitWritable()
+	primary.execute("CREATE ROLE replicator LOGIN REPLICATION PASSWORD 'present'")
+	applyWithPassword := func(password, expected string) {
+		t.Helper()
+		require.NoError(t, os.WriteFile(f.getPath("password"), []byte(password), 0o600))
+		f.expectMissing(1, expected, "setup", primary, "--user", "replicator", "--password-file", f.getPath("password"), "--apply")
+		primary.expectValue("SELECT (rolpassword = 'md5' || md5('presentreplicator'))::text FROM pg_authid WHERE rolname = 'replicator'", "true")
+		primary.expectValue("SHOW synchronous_standby_names", "")
+	}
+	applyWithPassword("another", "password receiver slot synchronous_commit synchronous_standby_names pinned")
+	applyWithPassword("present", "synchronous_commit synchronous_standby_names pinned")
+
+	primary.execute("ALTER DATABASE template1 SET synchronous_commit = 'Remote_Apply'", "ALTER SYSTEM SET synchronous_commit = on", "SELECT pg_reload_conf()")
+	f.awaitMissing("synchronous_standby_names exceptions pinned", primary)
+	applyWithPassword("present", "synchronous_standby_names exceptions pinned")
+}
+
 // stockPatroniTemplate has nothing that a log needs.
 const stockPatroniTemplate = `scope: test
 name: db1

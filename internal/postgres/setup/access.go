@@ -12,7 +12,14 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 )
 
-const reloadStatement = "SELECT pg_reload_conf()"
+const (
+	reloadStatement = "SELECT pg_reload_conf()"
+	// scramMethod is that of the appended rules.
+	scramMethod = "scram-sha-256"
+)
+
+// passwordMethods compare the password in pg_authid.
+var passwordMethods = []string{scramMethod, "md5", "password"}
 
 // loginDatabases are those of the stream and of the receiver's checks.
 var loginDatabases = []string{dsn.ReplicationDatabase, "postgres"}
@@ -59,11 +66,11 @@ func (s *state) hasRemoteClient() bool {
 	return slices.ContainsFunc(s.options.ClientAddresses, func(client netip.Prefix) bool { return !client.Addr().IsLoopback() })
 }
 
-// needsPassword reports whether a present or missing rule compares the password in pg_authid.
-func (s *state) needsPassword() bool {
+// needsMethod reports whether a rule for the receiver's role has one of methods, or is missing. methods must include scramMethod.
+func (s *state) needsMethod(methods ...string) bool {
 	for _, client := range s.options.ClientAddresses {
 		for _, database := range loginDatabases {
-			if rule := s.findRule(database, client); rule == nil || slices.Contains([]string{"scram-sha-256", "md5", "password"}, rule.Method) {
+			if rule := s.findRule(database, client); rule == nil || slices.Contains(methods, rule.Method) {
 				return true
 			}
 		}
@@ -94,8 +101,8 @@ func checkAccessRules(s *state) *Finding {
 		}
 		if !isAdmitted {
 			clients = append(clients, client.String())
-			lines = append(lines, fmt.Sprintf("%s %s %s %s scram-sha-256",
-				ruleType, strings.Join(loginDatabases, ","), quoteIdentifier(s.options.Database.User), client))
+			lines = append(lines, fmt.Sprintf("%s %s %s %s %s",
+				ruleType, strings.Join(loginDatabases, ","), quoteIdentifier(s.options.Database.User), client, scramMethod))
 		}
 	}
 	finding := &Finding{Lines: lines, Problem: fmt.Sprintf("pg_hba.conf does not admit the role %s from %s to both replication and postgres",

@@ -232,7 +232,12 @@ func checkCommitLevel(s *state) *Finding {
 	if err == nil || slices.Contains([]string{"global", "database", "user", "database user"}, level.Source) {
 		return nil
 	}
-	return s.newSettingFinding(commitLevelSetting, "on", err.Error())
+	finding := s.newSettingFinding(commitLevelSetting, "on", err.Error())
+	if level.Value == "remote_apply" { // The only correction that weakens what a COMMIT promises.
+		finding.Advice = "First make sure that no application expects to read its own commits on a standby. " + finding.Advice
+		finding.statements = nil
+	}
+	return finding
 }
 
 func checkStandbyNames(s *state) *Finding {
@@ -244,8 +249,9 @@ func checkStandbyNames(s *state) *Finding {
 	var finding *Finding
 	switch value, isEquivalent := addStandbyName(current, name); {
 	case !isEquivalent:
-		finding = &Finding{Problem: problem, Advice: fmt.Sprintf("PostgreSQL cannot require the receiver and only some of the other standbys. "+
-			"Choose those that commits are to wait for, and set a list such as 'FIRST 2 (%s, replica)'.", name)}
+		finding = &Finding{Problem: problem, Advice: formatChoiceAdvice(name)}
+	case s.HasRemoteApply:
+		finding = &Finding{Problem: problem, Advice: "First correct each synchronous_commit that is remote_apply, or those commits block."}
 	case s.patroni != nil:
 		finding = &Finding{Problem: problem, Advice: "Pin the server, as below."}
 	default:
@@ -253,6 +259,11 @@ func checkStandbyNames(s *state) *Finding {
 	}
 	finding.Advice = s.formatOrderAdvice() + finding.Advice
 	return finding
+}
+
+func formatChoiceAdvice(name string) string {
+	return fmt.Sprintf("PostgreSQL cannot require the receiver and only some of the other standbys. "+
+		"Choose those that commits are to wait for, and set synchronous_standby_names to a list such as 'FIRST 2 (%s, replica)'.", name)
 }
 
 func (s *state) formatOrderAdvice() string {
@@ -300,30 +311,40 @@ func checkPinned(s *state) *Finding {
 	if s.isPinned && s.isReceiverRequired() {
 		return nil
 	}
-	names := s.getValue(standbyNamesSetting)
+	names, isEquivalent := s.getValue(standbyNamesSetting), true
 	if !s.isReceiverRequired() {
-		names, _ = addStandbyName(names, s.options.Database.ApplicationName)
+		names, isEquivalent = addStandbyName(names, s.options.Database.ApplicationName)
 	}
 	finding := &Finding{Problem: "the server's command line does not make commits wait for the log, " +
 		"so `epochlog postgres fence` is refused once the server's host is lost"}
 	program, arguments := parseCommandLine(s.CommandLine)
-	if s.patroni != nil {
+	switch {
+	case !isEquivalent: // A command with names would drop the operator's synchronous standbys.
+		finding.Advice = formatChoiceAdvice(s.options.Database.ApplicationName) + " Then repeat this command."
+	case s.patroni != nil:
 		finding.Advice = "On each host, run this as root, make that directory postgresql.bin_dir, and restart Patroni and then the server:"
 		finding.Lines = []string{fmt.Sprintf("epochlog postgres wrap%s %s", s.formatLogFlag(), joinShellWords(
 			"--bin-dir", path.Dir(program), "--standby-names", names, "/usr/local/lib/epochlog/"+s.options.Database.Slot))}
-	} else {
+	default:
 		directory := s.getValue("data_directory")
 		if index := slices.Index(arguments, "-D") + 1; index > 0 && index < len(arguments) && !path.IsAbs(arguments[index]) {
 			arguments[index] = directory
 		}
 		options := joinShellWords(append(arguments, "-c", "synchronous_commit=on", "-c", standbyNamesSetting+"="+names)...)
-		finding.Advice = "Restart the server as below. If a service starts it, add the last two options to the service instead " +
-			"(Debian: pg_ctl_options in pg_ctl.conf)."
+		finding.Advice = "Restart the server as below. If a service starts it, add the last two options to the service instead. " +
+			"On Debian, put this in pg_ctl.conf, and restart with pg_ctlcluster: " + formatDebianOptions(names)
 		// pg_ctl would pass the value of --pgdata to a shell without escaping it.
 		finding.Lines = []string{fmt.Sprintf("PGDATA=%s pg_ctl restart --options %s", quoteShellWord(directory), quoteShellWord(options))}
 	}
 	finding.Advice = s.formatOrderAdvice() + finding.Advice
 	return finding
+}
+
+// formatDebianOptions returns the line of pg_ctl.conf that pins a server. pg_ctlcluster splits it at each space,
+// even in quotes, and pg_ctl joins the values of -o into one shell command.
+func formatDebianOptions(standbyNames string) string {
+	words := strings.Fields(joinShellWords("--synchronous_commit=on", "--"+standbyNamesSetting+"="+standbyNames))
+	return "pg_ctl_options = " + strings.TrimPrefix(quoteLiteral("-o "+strings.Join(words, " -o ")), "E")
 }
 
 // parseCommandLine takes postmaster.opts, which has each argument in double quotes, without escapes.

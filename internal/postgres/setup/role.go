@@ -2,6 +2,7 @@ package setup
 
 import (
 	"crypto/hmac"
+	"crypto/md5" //nolint:gosec // See computeMD5Verifier.
 	"crypto/pbkdf2"
 	"crypto/rand"
 	"crypto/sha256"
@@ -49,15 +50,19 @@ func checkPassword(s *state) *Finding {
 		Problem: fmt.Sprintf("the role %s has no password", name), Advice: "Pass --password-file, or run in psql:", Lines: []string{`\password ` + name},
 	}
 	switch {
-	case password == "" && verifier == "" && s.needsPassword():
+	case verifier == "" && password == "" && s.needsMethod(passwordMethods...):
 		return finding
 	case password == "" || isVerifierOf(verifier, password):
 		return nil
-	case verifier != "":
+	case verifier == computeMD5Verifier(password, s.options.Database.User):
+		if !s.needsMethod(scramMethod) {
+			return nil
+		}
+		finding.Problem = fmt.Sprintf("the password of the role %s is stored as MD5, which the method %s refuses", name, scramMethod)
+	case verifier != "": // The nodes, or the operator's own standbys, may log in with the present password.
 		finding.Problem = fmt.Sprintf("the role %s does not have the password of --password-file", name)
-	}
-	if verifier != "" && (s.isAttached() || s.isReceiverRequired()) {
-		finding.Advice = "A change would block all commits until the nodes have it. Correct the file, or update the nodes and run in psql:"
+		finding.Advice = "A change locks out each node or standby that uses this role, which can block all commits. " +
+			"Correct the file, or update them and run in psql:"
 		return finding
 	}
 	// Only the verifier reaches the server and its statement log.
@@ -77,6 +82,11 @@ func computeVerifier(password string, salt []byte, iterationCount int) string {
 	}
 	storedKey, encode := sha256.Sum256(deriveKey("Client Key")), base64.StdEncoding.EncodeToString
 	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s", iterationCount, encode(salt), encode(storedKey[:]), encode(deriveKey("Server Key")))
+}
+
+// computeMD5Verifier returns the form in which pg_authid stores a password under password_encryption = md5.
+func computeMD5Verifier(password, role string) string {
+	return fmt.Sprintf("md5%x", md5.Sum([]byte(password+role))) //nolint:gosec // It is only compared with the server's.
 }
 
 func isVerifierOf(verifier, password string) bool {

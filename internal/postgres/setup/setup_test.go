@@ -1,11 +1,16 @@
 package setup
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 func TestAddStandbyNameKeepsTheOtherStandbysRequired(t *testing.T) {
@@ -37,4 +42,33 @@ func TestAccessRuleMatchesAsPostgreSQLDoes(t *testing.T) {
 	}
 	rule.Users = []string{"+group"}
 	require.Equal(t, "the match of a group", rule.matches("postgres", "epochlog", node, true), false)
+}
+
+func newTestState(standbyNames string) *state {
+	return &state{
+		Settings: map[string]setting{standbyNamesSetting: {Value: standbyNames}}, status: new(admin.Status),
+		options: Options{
+			Database: topology.Database{User: "epochlog", ApplicationName: "epochlog"},
+			Password: "secret", ClientAddresses: []netip.Prefix{netip.MustParsePrefix("10.1.0.21/32")},
+		},
+	}
+}
+
+func TestPinKeepsTheOtherSynchronousStandbys(t *testing.T) {
+	require.Equal(t, "the number of commands for a quorum", len(checkPinned(newTestState("ANY 1 (a, b)")).Lines), 0)
+	const expected = `pg_ctl_options = '-o --synchronous_commit=on -o ''--synchronous_standby_names=FIRST -o 2 -o (epochlog, -o a)'''`
+	if advice := checkPinned(newTestState("a")).Advice; !strings.HasSuffix(advice, expected) {
+		t.Errorf("the advice is %q, expected it to end with %q", advice, expected)
+	}
+}
+
+func TestMD5PasswordIsConvertedOnlyForSCRAM(t *testing.T) {
+	for method, isConverted := range map[string]bool{"md5": false, scramMethod: true} {
+		s := newTestState("")
+		require.NoError(t, json.Unmarshal(fmt.Appendf(nil, `{"Role": {"Verifier": %q}}`, computeMD5Verifier("secret", "epochlog")), s))
+		s.Rules = []accessRule{{Type: "host", Databases: loginDatabases, Users: []string{"all"}, Address: "all", Method: method}}
+		if finding := checkPassword(s); (finding != nil) != isConverted || isConverted && finding.statements == nil {
+			t.Errorf("for the method %s, the finding is %+v, expected a conversion: %t", method, finding, isConverted)
+		}
+	}
 }

@@ -35,6 +35,9 @@ const stateQuery = `SELECT json_build_object(
 'IsReceiverCurrent', EXISTS (SELECT FROM pg_stat_replication JOIN pg_replication_slots ON active_pid = pid
 	WHERE slot_name = $2 AND application_name = $3 AND state = 'streaming' AND write_lsn IS NOT NULL),
 'FileStandbyNames', (SELECT setting FROM pg_file_settings WHERE lower(name) = 'synchronous_standby_names' ORDER BY seqno DESC LIMIT 1),
+'HasRemoteApply', current_setting('synchronous_commit') = 'remote_apply'
+	OR EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) AS item WHERE lower(item) = 'synchronous_commit=remote_apply')
+	OR EXISTS (SELECT FROM pg_subscription WHERE lower(subsynccommit) = 'remote_apply'),
 'CommandLine', pg_read_file('postmaster.opts', 0, 1048576, true),
 'ConfigurationHeader', encode(pg_read_binary_file(current_setting('config_file'), 0, 128, true), 'escape'),
 'PatroniSettings', pg_read_file('patroni.dynamic.json', 0, 1048576, true))`
@@ -60,6 +63,8 @@ type state struct {
 	SlotCount, OtherSenderCount int
 	// IsReceiverCurrent is true if the walsender of the receiver's slot has sent its backlog, and has had a reply.
 	IsReceiverCurrent bool
+	// HasRemoteApply is true if any commits wait until the synchronous standbys have applied them, which the receiver never does.
+	HasRemoteApply bool
 	// FileStandbyNames is the synchronous_standby_names that a reload would apply.
 	FileStandbyNames                                  string
 	CommandLine, ConfigurationHeader, PatroniSettings string
