@@ -1,10 +1,14 @@
 package postgres
 
 import (
+	"fmt"
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -39,6 +43,17 @@ func TestPostgresCommandsWorkWithGrantedCertificates(t *testing.T) {
 	if err := awaitMessage[*pgproto3.ReadyForQuery](ctx, connection); err == nil || ctx.Err() != nil {
 		t.Fatalf("the connection without a grant gave error %v, expected it to be closed", err)
 	}
+	clustertest.WaitUntil(t, func() error {
+		entryPattern := regexp.MustCompile(`msg=audit action=(\w+) certificate=replica serial=\w+ role=reader log=orders `)
+		var actions []string
+		for _, match := range entryPattern.FindAllStringSubmatch(served.readLog(), -1) {
+			actions = append(actions, match[1])
+		}
+		if expected := []string{"refusal", "read", "refusal"}; !slices.Equal(slices.Compact(actions), expected) {
+			return fmt.Errorf("the audit trail of postgres serve has the actions %q, expected %q", actions, expected)
+		}
+		return nil
+	})
 
 	fence := []string{"postgres", "fence", "--log", "orders", "--context", f.issueBundle("writer", "patroni")}
 	grant("patroni", "read,append")

@@ -32,6 +32,7 @@ func (s *server) awaitRefusal(ctx context.Context, checked *admin.Status, peer *
 		if current.status.Configuration.ClusterEpoch != checked.Configuration.ClusterEpoch {
 			refusal, err := s.checkAccess(ctx, current.status, peer)
 			if refusal != nil {
+				s.audit.RecordRefusal(peer, s.Admin.GetLogName(), refusal)
 				return refusal
 			} else if err == nil {
 				checked = current.status
