@@ -27,6 +27,11 @@ const (
 	changeRejectionGrace = 1500 * time.Millisecond
 )
 
+var (
+	errNoWitness = errors.New("no witness is reachable")
+	errNoReply   = errors.New("a witness was sent the request, and has not replied")
+)
+
 // postChange sends request, which has an ID, to a resource of the log at the witnesses, and returns the reply once one has committed it.
 func (c *Client) postChange(ctx context.Context, resource, description string, request any) (json.RawMessage, error) {
 	if err := cmp.Or(c.bindLog(ctx), context.Cause(c.log.lifetime)); err != nil {
@@ -38,7 +43,7 @@ func (c *Client) postChange(ctx context.Context, resource, description string, r
 	}
 	call := &changeCall{
 		client: c, resource: resource, body: body, results: make(chan changeResult),
-		witnesses: make(map[Endpoint]*changeWitness), outcome: ErrRefused, lastErr: errors.New("no witness is reachable"),
+		witnesses: make(map[Endpoint]*changeWitness), outcome: ErrRefused, lastErr: errNoWitness,
 	}
 	switch call.askWitnesses(ctx); {
 	case call.isCommitted:
@@ -191,6 +196,8 @@ func (t *changeCall) applyResult(result changeResult) {
 		result.witness.rejection, t.lastErr = result.err, result.err
 	case !result.isCanceled:
 		t.lastErr = result.err
+	case result.mayBeApplied && errors.Is(t.lastErr, errNoWitness): // An earlier error says more.
+		t.lastErr = errNoReply
 	}
 }
 

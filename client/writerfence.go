@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -23,6 +24,9 @@ func (c *Client) FenceWriters(ctx context.Context) (WriterToken, Cursor, error) 
 	reply, err := c.postChange(ctx, "writer-fence", "writer fence", struct {
 		Request ids.RequestID `json:"request_id"`
 	}{ids.NewRequestID()})
+	if errors.Is(err, ErrUnknown) {
+		err = fmt.Errorf("%w; a committed fence is not confirmed until the log is writable", err)
+	}
 	if err != nil {
 		return WriterToken{}, Cursor{}, err
 	}

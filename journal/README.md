@@ -322,6 +322,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An interrupted creation or deletion left files for good](bugs/bug-interrupted-creation-leaves-files.md)
 - [The journal's replay ended before an acknowledged record](bugs/bug-journal-generation-reused.md)
 - [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
+- [The kvstore example fenced another application's log](bugs/bug-kvstore-fences-another-log.md)
 - [No fence completed while the log was overloaded](bugs/bug-lagging-stream-refuses-the-fence.md)
 - [The copy of a large batch timed out although its source was sending](bugs/bug-large-batch-times-out.md)
 - [A node released the last copy after a read of its object had failed](bugs/bug-last-copy-released-after-failed-read.md)

@@ -1,6 +1,7 @@
 // Kvstore is a key-value store that uses epochlog as its write-ahead log, and
 // a writer fence as its only concurrency control. It needs a log of its own
-// with the policy history_until_trim. Each command that writes takes the log over.
+// with the policy history_until_trim, which EPOCHLOG_LOG names unless it is "default".
+// Each command that writes takes the log over.
 //
 // Usage:
 //
@@ -30,6 +31,7 @@ func run(arguments []string) error {
 	if err != nil {
 		return err
 	}
+	options.Log = os.Getenv("EPOCHLOG_LOG")
 	logClient, err := client.New(options)
 	if err != nil {
 		return err

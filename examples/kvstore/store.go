@@ -51,6 +51,10 @@ func (s *Store) Get(ctx context.Context, key string) (*string, error) {
 // TakeOver makes this store the only writer. The fence also settles every write whose outcome was unknown.
 func (s *Store) TakeOver(ctx context.Context) error {
 	s.stopWriting()
+	// This replay keeps the fence off another application's log, and shortens the time without a writer.
+	if err := s.replay(ctx); err != nil {
+		return err
+	}
 	token, _, err := s.client.FenceWriters(ctx)
 	if err == nil {
 		err = s.replay(ctx) // It ends at the fence's cursor, unless another store has taken over since.

@@ -58,6 +58,17 @@ func TestConcurrentIncrementsSurviveAFailover(t *testing.T) {
 	requireValue(t, NewStore(cluster.NewClient()), "counter", "")
 }
 
+func TestTakeOverLeavesAnotherApplicationsLogUnfenced(t *testing.T) {
+	logClient, ctx := clienttest.NewCluster(t).NewClient(), t.Context()
+	_, err := logClient.Append(ctx, []byte("not a mutation"))
+	require.NoError(t, err)
+	if err := NewStore(logClient).TakeOver(ctx); err == nil {
+		t.Fatal("TakeOver succeeded, expected an error for the record at offset 0")
+	}
+	_, err = logClient.Append(ctx, []byte("without a token"))
+	require.NoError(t, err)
+}
+
 func TestCompactionKeepsEveryValue(t *testing.T) {
 	cluster, ctx := clienttest.NewCluster(t), t.Context()
 	logClient := cluster.NewClient()
