@@ -63,7 +63,7 @@ No takeover met a conflict. An idle machine was not measured.
 
 - The first test of `examples/kvstore` let four stores fence again whenever they were refused. They deposed each other between the replay and the append, and 80 increments took 70 s to over 90 s.
   A fence is no lock: the latest wins, so the application must elect its leader first.
-- An append without a token that is refused is not always *refused* for its caller. An earlier transmission may still arrive after the fence is lifted, so that outcome stays unknown. With a token it is definite.
+- An append without a token that is refused is not always *refused* for its caller. An earlier transmission may still arrive after the fence is lifted, so that outcome stays unknown. With a token it can be definite, but the tester saw many that ended as both unknown and fenced around failovers. None of those was stored.
 
 ## Where an atomic append ends
 
