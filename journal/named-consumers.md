@@ -19,8 +19,14 @@ A released Go client takes a new kind of batch for corruption, and counts the re
 with an empty payload, which until now only released a producer. So a consumer's state is cut into pieces of 16 bytes, in the
 producer's field of such entries. That costs 4 bytes for each 16. Each commit has the whole state, so there is one form to replay.
 
-An entry takes no offset, so its waiter compares positions. Only a batch with a record ends a segment, because retention and the
-archive have never seen a segment without one. The last segment of an idle log therefore grows with the commits.
+An entry takes no offset, so its waiter compares positions. Such entries also end a segment, so a segment may have no record.
+At first only a batch with a record did. Then 28,800 commits on an idle log made a segment of 5.3 MiB at a `segment_bytes` of 128 KiB.
+No window or limit could release it, and the archive ignores an object above 2 GiB. Refusing commits would have stopped the consumers of an idle log.
+
+A change of term could already leave one segment without records in the archive. Two cases were new:
+
+- The search for the last object stopped inside a run of 16 or more, since it probes by offset. It now lists the rest.
+- The archive does not list a segment that ends at offset 0, so the first segment still needs a record. Before that record nothing can be committed; only creations, resets and deletions extend it.
 
 ## What the configuration has
 

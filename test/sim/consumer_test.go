@@ -158,6 +158,34 @@ func TestForgottenConsumerCannotFillADisk(t *testing.T) {
 	}
 }
 
+func TestCommitsOnAnIdleLogAreReleased(t *testing.T) {
+	for name, configure := range map[string]func(*parameters){"without an archive": nil, "with an archive": useArchive} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, configure, func(c *scenario) {
+				c.createStoppedConsumer()
+				c.stopLoad()
+				start := c.getNewestTimeline().getTip().End()
+				// A reset is stored like a commit, and needs no unread record.
+				reset := replication.ConsumerRequest{Operation: replication.ConsumerCreate, Settings: wire.ConsumerSettings{Reset: true, AtEnd: true}}
+				for c.measureLogBytes() < int64(start.Position)+96<<10 {
+					c.require(c.callConsumer(reset).IsChanged, "the reset was refused")
+				}
+				c.waitFor("every node has released the first commits", func() bool { return c.haveRunningNodesReleased(start.Position + 16<<10) })
+				c.n1.killProcess()
+				c.waitForNewTerm()
+				c.n1.startProcess()
+				c.waitFor("the new primary leads", func() bool { n := c.getNode(c.getPrimaryHost()); return n != nil && n.isPrimary })
+				resumed := c.resumeConsumer()
+				c.require(resumed.Consumer.NextOffset == start.Offset && resumed.Consumer.State == wire.ConsumerActive,
+					"the result is %+v, refusal %v, expected offset %d", resumed.Consumer, resumed.Refusal, start.Offset)
+				c.deleteConsumer()
+				c.isLoadEnabled = true
+				c.waitForWrites()
+			})
+		})
+	}
+}
+
 // The stored cursor is still in the log, since the override also gave up the last commit.
 func TestConsumerIsToldOfAnOverride(t *testing.T) {
 	runScenario(t, forbidRemoteSync, func(c *scenario) {

@@ -117,10 +117,10 @@ func (s *sequencer) isBatchFull(segmentBytes int64) bool {
 }
 
 // seal appends the open batch to the log, and starts a new segment if the
-// current one has reached segmentBytes. Retention and the archive require that each finished segment ends with a record.
+// current one has reached segmentBytes. The entries of consumers count too, so a segment may have
+// no record. The first must have one, because the archive does not list a segment that ends at offset 0.
 func (s *sequencer) seal(now time.Time, segmentBytes int64) error {
-	hasRecords := !s.isBatchEmpty()
-	if err := s.writeBatch(now, record.KindRecords); err != nil || !hasRecords {
+	if err := s.writeBatch(now, record.KindRecords); err != nil || s.end.Offset == 0 {
 		return err
 	}
 	if measureDistance(s.segmentStart, s.end.Position) < max(segmentBytes, minSegmentCheckpointRatio*s.checkpointBytes) {

@@ -159,6 +159,26 @@ func TestEveryOffsetAndTimeIsFound(t *testing.T) {
 	require.Equal(t, "offset", offset, 10)
 }
 
+// The commits of consumers fill such segments on an idle log.
+func TestRunOfSegmentsWithoutRecordsIsSearchedAndRead(t *testing.T) {
+	for _, segmentCount := range []int{1, firstPageEntries} {
+		f := newFixture(t, new(MemoryStore))
+		f.appendSegments(segmentCount, 1, 10)
+		f.appendSegments(3*firstPageEntries, 0, 0)
+		f.upload(new(Uploader))
+		last, err := f.getArchivedLog().FindLast(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "the end of the last segment", last.End, f.log.GetState().LastCheckpoint)
+
+		f.appendSegments(1, 1, 10)
+		f.upload(new(Uploader))
+		f.requireRead(f.getArchivedLog(), 0, ids.Offset(segmentCount+1))
+		offset, err := f.getArchivedLog().FindTime(t.Context(), int64(segmentCount+1)*1e9)
+		require.NoError(t, err)
+		require.Equal(t, "the offset of the last record's time", offset, ids.Offset(segmentCount))
+	}
+}
+
 func TestLookupsTakeLogarithmicRequests(t *testing.T) {
 	const segmentCount = 4096
 	var requestCount atomic.Int64

@@ -218,7 +218,19 @@ func (l *Log) searchSegments(ctx context.Context, isAfter func(*Segment) bool) (
 			return before, nil, nil
 		}
 	}
-	return before, found, nil
+	if found != nil || before == nil {
+		return before, found, nil
+	}
+	// The last page was full, and may be followed by segments without records, which no probe by offset lists.
+	for segment, err := range l.listAfter(ctx, before.End) {
+		if err != nil {
+			return nil, nil, err
+		} else if isAfter(&segment) {
+			return before, &segment, nil
+		}
+		before = &segment
+	}
+	return before, nil, nil
 }
 
 // FindLast returns the last segment, or nil.
