@@ -75,7 +75,7 @@ func TestConsumerResumesThroughTrimFailoverAndOverride(t *testing.T) {
 		t.Errorf("the metrics lack the consumer's lag:\n%s", metrics)
 	}
 	requireRecords(t, cluster.MustRun("", "read"), 0, 0)
-	requireRecords(t, consume("--count", "100", "--node", "east-1"), 100, 200)
+	requireRecords(t, consume("--count", "100", "--node", "east-1", "--min-offset", "199"), 100, 200)
 
 	cluster.Must(cluster.Kill(status.Primary))
 	successor := awaitSuccessor(cluster, status.Primary)
