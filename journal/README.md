@@ -149,6 +149,8 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [dev-limit](dev-limit.md) | How are slow disks and full interfaces emulated? |
 | [cluster-versions](cluster-versions.md) | How do two releases run together, and what stops a change of an encoding without a gate? |
 | [baseline](baseline.md) | What did the first version measure? |
+| [earlier-measurements](earlier-measurements.md) | What did earlier builds measure, where the current one was not measured again? |
+| [release-measurements](release-measurements.md) | Which runs are behind the performance page? |
 | [load-generator](load-generator.md) | How does `bench` keep its schedule and check every record? |
 | [peers](peers.md) | How are PostgreSQL, NATS and etcd driven for a fair comparison? |
 | [separate-machines](separate-machines.md) | What do separate machines and real power losses show? |

@@ -36,7 +36,7 @@ The disk's free space is not shared out either: a log without `max_bytes` can st
 
 ## After the shared journal and the batched writes
 
-[Performance](../docs/reference/performance.md#many-logs) has the figures of `03428e17`, and [the journal's](shared-journal.md), [the links'](estate-throughput.md) and [the witnesses'](control-plane-throughput.md) entries the work.
+[earlier-measurements](earlier-measurements.md#many-logs) has the figures of `03428e17`, and [the journal's](shared-journal.md), [the links'](estate-throughput.md) and [the witnesses'](control-plane-throughput.md) entries the work.
 
 - All logs had stalled for 276 to 656 ms about 10 s after a load began, in four of four runs, and every log stored its segments after the same 10 s. The interval now depends on the log's ID.
   The longest waits in three later loads of 12 s were 124, 134 and 370 ms. That fits the guess, but the change was not timed by itself.

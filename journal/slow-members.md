@@ -62,7 +62,7 @@ the listener could avoid it, which was not built. The witnesses already dialed a
 
 ## Measurements
 
-[Performance](../docs/reference/performance.md#time-to-recover) has the figures of `e17d466`. Beside them, at 40,000 records/s from 3,000 connections:
+[earlier-measurements](earlier-measurements.md#time-to-recover) has the figures of `e17d466`. Beside them, at 40,000 records/s from 3,000 connections:
 
 - At `4ddd379` a frozen standby with a local spare cost 49 / 54 ms (6 trials), against 58 / 73 (20 trials) at `e17d466`. The cause was not found.
 - The high descriptors, with going on at the candidate's acknowledgement, took a kill from 256 / 293 to 216 / 232 ms. Other work lies between those commits too.
