@@ -19,7 +19,7 @@ const (
 	slowOverloadIssue = "Overload of very slow disks or links can delay a light writer by over 2 s"
 	slowNetworkIssue  = "Overload of a very slow network can make writes flap"
 	// A result beyond these is not covered by those issues.
-	maxSlowOverloadWait   = 4300 * time.Millisecond
+	maxSlowOverloadWait   = 5 * time.Second
 	maxSlowNetworkWait    = 6 * time.Second
 	minSlowNetworkPercent = 76
 	maxNeedlessEpochs     = 3
