@@ -6,7 +6,7 @@ const (
 	// releaseVersion is the newest cluster version of this release.
 	releaseVersion Cluster = 1
 	// LastFrozen is the newest cluster version that a published release supports. The encodings up to it never change.
-	LastFrozen Cluster = 0
+	LastFrozen Cluster = 1
 )
 
 // Gate names one difference between the encodings of two cluster versions.
