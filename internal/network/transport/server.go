@@ -68,7 +68,9 @@ type acceptor struct {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	// A second Close would return while the first still holds the port.
+	closeListener := sync.OnceFunc(func() { _ = listener.Close() })
+	context.AfterFunc(ctx, closeListener)
 	a, err := s.newAcceptor()
 	if err != nil {
 		return err
@@ -79,7 +81,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	err = a.acceptConnections(ctx, listener)
 	releaseListener()
 	cancel()
-	_ = listener.Close()
+	closeListener()
 	a.table.closeSockets()
 	a.goroutines.Wait()
 	a.http.stop()
