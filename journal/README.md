@@ -126,6 +126,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
 | **Testing and measurement** | |
 | [tests-measure-the-host](tests-measure-the-host.md) | When may a test excuse a delay, and which planted faults does each check catch? |
+| [review-of-changed-tests](review-of-changed-tests.md) | Did a model that read the changed tests find them as strict as before? |
 | [sweeps-after-the-redesigns](sweeps-after-the-redesigns.md) | What did 16,000 new seeds and the independent testers find in the redesigns? |
 | [where-the-time-goes](where-the-time-goes.md) | How far is each phase of the main job from the hardware's limit, and why? |
 | [estate-throughput](estate-throughput.md) | What limits 1,200 active logs? |

@@ -82,5 +82,5 @@ In 30 seeds, a light append took over 2 s in 11 of 300 runs with slow disks, at 
 One cause was traced. The simulated writer's connection is reset when it is silent, and a retry waits until the log's whole end is saved, even if its own records are saved already.
 With resets more frequent than commits, one append waited 6.8 s. Answering such a retry at once would reorder a producer's results, and was not tried.
 
-**The bound of 4.3 s did not hold.** With the restored check of the recovery, seed 27 of `TestLightWriterIsServedAfterASuddenDropOfCapacity` had a wait of 4.8 s, over 12 s after the drop. It is not traced.
+**The bound of 4.3 s did not hold.** With the restored check of the recovery, seed 27 of `TestLightWriterIsServedAfterASuddenDropOfCapacity` had a wait of 4.8 s, over 12 s after the drop. It has [the same cause](review-of-changed-tests.md#the-wait-of-48-s).
 The entry had understated the bug, so it now says 5 s, and the mark has its former bound of 5 s again. The target of 2 s is unchanged, and missed.
