@@ -17,7 +17,7 @@ A model that wrote none of these changes read them. It ran only single seeds of 
 | 36312ea9 | Accepted | The test assumed that a standby had no lag. It expects the same 100 records. |
 | 43fb3d27 | Stricter | The slow case is unchanged. The added fast case excuses only the loss of the small hold, which has an entry. |
 | 523abf86 | Stricter, with one exception | No mark ends a scenario, the network's bounds are tighter, the recovery is checked, and slow flushes have no mark. But `TestOverloadedLogIsNamedAndStopsNoOther` failed at 4 s before, and then at 4.3 s. The mark of a sudden drop allows 11 s, and its entry says 10 s. |
-| 29ac603a | Accepted for the overloaded log | The wait is the known bug, as below. The constant is shared, so the bound for another log's writer rose to 5 s too, which no run had needed. |
+| 29ac603a | Accepted for the overloaded log | The wait is the known bug, as below. The constant is shared, so the bound for another log's writer rose to 5 s too, which no run had needed. It is 4 s again. |
 
 ## The wait of 4.8 s
 

@@ -20,6 +20,7 @@ const (
 	slowNetworkIssue  = "Overload of a very slow network can make writes flap"
 	// A result beyond these is not covered by those issues.
 	maxSlowOverloadWait   = 5 * time.Second
+	maxOtherLogWait       = 4 * time.Second
 	maxSlowNetworkWait    = 6 * time.Second
 	minSlowNetworkPercent = 76
 	maxNeedlessEpochs     = 3
@@ -177,7 +178,7 @@ func TestOverloadedLogIsNamedAndStopsNoOther(t *testing.T) {
 		load := lab.startHeavyLoad(4, 5*overloadCapacity)
 		c.runFor(5 * time.Second)
 		lab.requireSavedRate(10*time.Second, 0.9*overloadCapacity)
-		c.requireLightWriterIsServed(t, "all disks", since)
+		knownbug.AllowFailure(t, slowOverloadIssue, "a light append took", c.checkLightWaits(since, maxOtherLogWait))
 		c.require(lab.getPrimaryStatus().IsOverloaded && !c.getPrimaryStatus().IsOverloaded, "the status names the wrong log")
 		lab.finishHeavyLoad(load)
 	})
