@@ -126,7 +126,7 @@ func TestEmptyNodeRefusesAWitnessThatItsSeedReportsAsRemoved(t *testing.T) {
 	dialer := &transport.Dialer{Credentials: former, Cluster: process.Cluster}
 	clustertest.WaitUntil(t, func() error {
 		_, _, err := dialer.FetchConfiguration(t.Context(), wire.Endpoint{Name: "main-1", Address: w.nodeAddress}, "")
-		if err == nil || !strings.Contains(err.Error(), "403") {
+		if err == nil || !strings.Contains(err.Error(), "status 403") {
 			return errors.Join(errors.New("the empty node has not refused the removed witness"), err)
 		}
 		return nil

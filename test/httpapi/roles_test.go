@@ -72,6 +72,12 @@ var routeAccess = map[string]access{
 	"DELETE /v1/logs/{log}":    {admins, admins},
 
 	"GET /v1/writer-fence/cursor": {node: []pki.Role{pki.RoleWitness}},
+
+	"GET /v1/consumers":                    {node: readers},
+	"POST /v1/consumers/{consumer}":        {node: writers},
+	"DELETE /v1/consumers/{consumer}":      {node: writers},
+	"POST /v1/consumers/{consumer}/resume": {node: readers},
+	"POST /v1/consumers/{consumer}/commit": {node: readers},
 }
 
 var serviceAccess = map[wire.Service]access{
@@ -147,8 +153,10 @@ func TestEveryRoleAgainstEveryEndpoint(t *testing.T) {
 
 // checkRoutes sends a body that every POST with side effects finds invalid.
 func checkRoutes(t *testing.T, cluster *clustertest.Cluster, client *http.Client, role pki.Role) {
+	// An unknown consumer would get the status of a missing endpoint, so the name is malformed.
+	replacer := strings.NewReplacer("{offset}", "0", "{log}", "default", "{consumer}", "!")
 	for endpoint, expected := range routeAccess {
-		method, path, _ := strings.Cut(strings.NewReplacer("{offset}", "0", "{log}", "default").Replace(endpoint), " ")
+		method, path, _ := strings.Cut(replacer.Replace(endpoint), " ")
 		for name, roles := range expected.listTargets() {
 			actual, err := sendRequest(cluster.NewContext(), client, method, "https://"+cluster.FindProcess(name).Address+path, "application/json", nil)
 			require.NoError(t, err)
