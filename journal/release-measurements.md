@@ -23,6 +23,34 @@
 In round 1 the current build saved only 31,500 of the 40,000 records/s of `birchmoor`, and the first version, which never polls, 39,800. The host's load was not constant during that round,
 so this suggests that polling costs much on a starved guest, and does not prove it.
 
+Six more rounds of `polled` ran on a third guest, with a flush of 0.12 to 0.14 ms. The CPU wait was 1 s in the first three together, and 6 s in the others.
+
+| Round | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|
+| `14876c23` | 1.24 / 6.76 | 1.19 / 6.17 | 1.12 / 5.95 | 1.30 / 7.09 | 1.85 / 7.07 | 1.80 / 6.37 |
+| `e40f6a4e` | 1.11 / 2.04 | 1.07 / 2.24 | 1.03 / 2.15 | 1.01 / 14.5 | 1.46 / 17.4 | 1.39 / 3.33 |
+
+## Why `polled` varies
+
+The current build has a p99 of about 2 ms in half of the rounds, and of 9 to 49 ms in others. I first blamed the host, but round 9 had only 0.1 s of steal time.
+So I ran 24 trials of `e40f6a4e` alone with `bench --timeline`, and compared each p99 with that of `schedule_delay`, which is how late the generator sent its appends. The disk was not probed.
+
+| Trials | CPU wait, s | p99 in ms, and the generator's where it exceeds 1 |
+|---|---|---|
+| 1 to 4 | 1 | 1.9, **659**, **365** (5.8), 1.6 |
+| 5 to 8 | 8 | 2.9, 31 (29), 2.4, 42 (39) |
+| 9 to 12 | 6 | 3.3, 1.8, 2.3, 1.9 |
+| 13 to 16 | 0.3 | 48 (44), 1.9, 2.0, 2.2 |
+| 17 to 20 | 23 | 1.9, 201 (198), 4.0, 9.0 |
+| 21 to 24 | 262 | 22 (7.8), 15 (4.8), 20 (7.4), 23 (7.5) |
+
+- In four trials the generator's own delay is nearly all of the p99, and it began before the retirement in three of them. Whether `bench --poll` or the client under it falls behind is not known.
+- The last four ran on a starved guest.
+- In trials 2 and 3 the generator was on time and the guest had its CPUs, yet appends waited up to 726 and 461 ms. In trial 2 that began before the retirement. Both ran in the guest's first minute,
+  just after a build, so the disk may have stalled. That is a guess: nothing excludes the product.
+
+Next, run `benchmarks/pauses.py`, which probes the disk meanwhile, and profile the generator in a late trial.
+
 ## Closed loops
 
 | Round | 1 | 2 | 3 |
@@ -41,9 +69,13 @@ The disk's bandwidth, against which the page sets `batched`, is from the peers' 
 | Run | Duration, s | CPU wait, s | Flush afterwards, ms |
 |---|---|---|---|
 | `demo` | 50 | 0.4 | 0.10 |
-| `demo --estate` | 86 | 10 | 0.13 |
+| `demo --estate`, three times | 86, 89, 91 | 10, 6, 2 | 0.11 to 0.13 |
 | `estate.py`, without the rolling restart and the replacement | 198 | 16 | 0.12 |
+| The rolling restart | 479 | 110 | 0.14 |
+| The replacement, whose creation of logs took 14.5 s | 115 | 171 | 0.10 |
 | `faults recovery`: no event, async changes and switchover. My timeout ended it before the other events | 301 | 3 | 0.10 |
 | The same: a killed primary or synchronous standby | 98 | 58 | 0.13 |
 | The same: a frozen primary | 65 | 3 | 0.13 |
 | The peers | 537 | 13 | 0.17 |
+
+In the rolling restart, the longest waits were 243, 239, 261 and 289 ms for the nodes of `main`, 155, 223, 324 and 355 for `east`, 159, 176, 367 and 287 for `west`, and 79 to 115 for the witnesses. The longest stop took 10.1 s.
