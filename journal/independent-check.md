@@ -1,5 +1,7 @@
 # The independent check
 
+The checks are in the order in which they were made. [The seventh](#the-seventh-check) is that of release 0.4.0.
+
 ## Problem
 
 A feature's own tests check what its design anticipated. This check started from the requirements and the docs instead: list
@@ -636,3 +638,101 @@ a node with a longer window, and processes that were killed. After 200,000 more 
 identical. The client of `9caaa5da337e` still wrote, the older one was refused by version, and both old builds refused the new directories.
 
 The plan for removing the long window's node said that it had the last copy of every offset, although others had the newer ones. The refusal itself was right.
+
+# The seventh check
+
+It covered release 0.4.0: many logs, `sync_sites = 2`, writer fences and named consumers. A model that wrote none of them made it, on unchanged programs as separate processes.
+**It found no lost record and no wrong answer.** The release candidate was `f65891af`.
+
+## Method
+
+The harness is not in this repository, and shares no code with `internal/lab`. It uses the Go client, HTTP and the commands, and compares what they sent and got back with each log's final content.
+
+Six nodes and five witnesses ran in three sites, 2 ms apart, with `sync_sites = 2` and segments of 128 KiB. All shared four cores with the load and, for most runs, with other work. Their data was on disk.
+
+| Logs | Window | Clients |
+|---|---|---|
+| 8 | 256 KiB, and a directory archive | Single, pipelined and conditional appends, HTTP producers, bounds, and reads by offset, cursor and time. The rates of these 16 logs had a Zipf exponent of 1.2. |
+| 8 | All log | The same |
+| 3 | All log | Three writers that fence each other, and one without a token |
+| 3 | Trimmed to their end every 3 s | Two named consumers, whose holds alone keep the records |
+| 3 | All log | Handles, cursors and IDs that outlive the log, which is deleted and created again |
+
+From the third run on, seven logs of the first three kinds had consumers too.
+
+An episode killed, froze, cut off or wiped a node or a whole site. Others restored a site from old images, killed every process, overlapped faults in all three sites, or replaced a node
+during a fault and restarted the removed one. Disks were destroyed only while every replica was complete.
+
+The 72 rules cover promises 2, 7, 10 to 12, 16 to 18, and deleted logs. They cover these only in part:
+
+| Promise | What was checked |
+|---|---|
+| 1 and 8 | No append is acknowledged while a member of the commit set is stopped. |
+| 3 | Each failover has three of five votes. |
+| 6 | A removed node serves no later record. |
+| 9 and 14 | Every replica becomes complete again, no covered record is `released`, and no loss is recorded. |
+| 15 | A log has only its own records. |
+
+The checker caught all 26 errors that were planted in a copy of a record, such as a lost tail, another log's record, an old token after a fence, a lost commit and an append after a deletion.
+
+## Results
+
+| | `3b835c31` | `315101f4` | `f65891af` |
+|---|---|---|---|
+| Runs, and seconds of load | 1, 150 | 4, 880 | 3, 550 |
+| Logs | 22 | 25 | 25 |
+| Appends saved | 28,028 | 542,255 | 183,075 |
+| Appends refused | 6,671 | 130,219 | 47,884 |
+| Appends with an unknown outcome | 4,838 | 121,956 | 44,105 |
+| Records read | 221,681 | 7,464,247 | 2,582,987 |
+| Episodes | 12 | 64 | 31 |
+| Failovers, counted by log | 56 | 375 | 151 |
+| Writer fences | 193 | 1,047 | 651 |
+| Commits of consumers | not built yet | 18,217 | 12,324 |
+| Logs deleted and created again | 25 | 173 | 92 |
+| Violations | none | none | none |
+
+Many appends had a deadline of a few milliseconds, a stale condition or an old token on purpose. At `315101f4`, one run had `sync_standbys = 1` and one `automatic_switchover`. A run's last episode can outlast its load.
+
+Two runs had a fault in the harness. The first expected cursors in HTTP reads, which that commit lacked, so those reads of recreated logs were not checked. In the second, every HTTP commit was refused as `malformed`:
+the client followed a page that did not say that `id` is nested in `consumer`. The page now does.
+
+**Segments without records** were the newest change, and retention reasons by offset. So two scripts at `f65891af` filled dozens of segments with the entries of consumers alone. They then trimmed, wiped each site in turn,
+unmounted the archive, kept a standby absent, replaced a node and restored from the archive. All 264 comparisons held.
+
+**Waits.** These are the longest waits of one probe on each of 16 logs, in outages of over 4 s. Outside the episodes the probes waited up to 0.3 s, so the runs do not test the bound of 200 ms.
+
+| Fault | Outages | Longest wait | Target |
+|---|---|---|---|
+| A node is killed or wiped | 10 | 0.35 s | 0.5 s |
+| A node freezes | 2 | 2.0 s | 2.5 s |
+| A site is killed or wiped | 12 | 1.2 s | 3 s |
+| A site freezes | 3 | 2.5 s | 3 s |
+
+The slowest recovery took 53 s, in which a wiped node copied over 150 MiB in segments of 128 KiB under load.
+
+## The upgrades
+
+Clusters of `c337096ee795`, `9caaa5da337e`, `12a52cf4b6b3` and `14876c23` were restarted with `f65891af`, as the changelog says. All but the first had an archive.
+Each had 35,500 records, a switchover, a failover and a standby that was down, and every process was killed before the upgrade.
+
+Every record read back identical from all five nodes. So it did after 5,500 more records, a second log, `sync_sites = 2`, a consumer, a fence and another kill of everything.
+Stored cursors still worked, and `verify` passed. The three later releases' commands read the upgraded log; that of `c337096ee795` is refused by its protocol version.
+
+## The demo
+
+At `315101f4`, on four cores of a busy machine, the demo scaled itself to 10,000 records/s. The disk flushed 64 KiB in 0.28 ms.
+
+| Run from | Verdict | Longest pause of a standby change | Failover |
+|---|---|---|---|
+| A fresh clone, with `go run` | PASS | 37 ms | 145 ms |
+| The unpacked amd64 `.deb`, outside the clone | PASS | 33 ms | 206 ms |
+| `go install`, outside the clone | PASS | 51 ms | 219 ms |
+
+## What was not checked
+
+- Power cuts, and so flushes. A killed process keeps its unflushed writes.
+- Promises 5 and 13, grants and quotas, and time bounds at the full load or with thousands of logs.
+- PostgreSQL, S3, overrides, full disks, flipped bits, clock steps and changes of witnesses.
+- Rolling upgrades, since no earlier release supports them.
+- The package's installation under systemd, and the arm64 binaries, which were only built.
