@@ -81,3 +81,19 @@ The bound on 32 cores is 18 minutes, so only less work helps. The largest jobs a
 A run beside eight other builds failed 16 jobs. Nine were simulator jobs that nobody had run with 30 seeds, or that a merge had broken; one was [a product bug](bugs/bug-report-overtakes-a-nodes-record.md).
 Two race tests whose standbys must gain on the write rate timed out, and now run alone. I did not separate the load from a bug of that commit, which held standbys back when the primary was short of processor time.
 `TestLaggingWitnessesCauseNoFailover` timed out once too, untraced.
+
+## Rare failures, and two cores
+
+The official run failed twice after a local run had passed. So the tests of real clusters ran in a loop for 80 minutes, on 14 to 16 cores of a busy machine with a `headroom` of 1.1, and each failure was traced.
+
+| Failure | Cause |
+|---|---|
+| `TestPostgresAttachedReceiverMovesWithTheLogsPrimary` | The product: a session that began inside a long WAL record took it for a change of the catalog |
+| `TestAbsentStandbyReturnsWithoutAResync` | The product: a deferred expiry kept the archive's listing late |
+| A node that never listened, in any test | [A race in Go's runtime](bugs/bug-node-stalls-at-its-start.md) |
+| `TestOnlyMembersChangeState` | The product: [`Serve` returned before its port was free](bugs/bug-serve-returns-before-its-port-is-free.md) |
+| `TestEmptyNodeRefusesAWitnessThatItsSeedReportsAsRemoved`, in a full run | The test, by inference: it looked for `403` in an error, which a port number can contain, and then stopped the node before that handled signals |
+| Three jobs at once | A SIGKILL from outside CI, whose sender was not found |
+
+`go test ./...` was run once on two cores, at `e40f6a4e`, while the rest of the machine was saturated. It took 61 minutes, and `test/postgres` 34 of them, so the README's timeout of 30 minutes is now 90.
+`TestMixedLoadWithHoldLimitAndLongWindow` failed: its 4,000 writers shared those cores with other clusters, standbys stalled for a second at a time, and its first episode passed its limit of 2 minutes. The test is unchanged.
