@@ -84,7 +84,7 @@ Two race tests whose standbys must gain on the write rate timed out, and now run
 
 ## Rare failures, and two cores
 
-The official run failed twice after a local run had passed. So the tests of real clusters ran in a loop for 80 minutes, on 14 to 16 cores of a busy machine with a `headroom` of 1.1, and each failure was traced.
+The official run failed twice after a local run had passed. So the tests of real clusters ran in a loop for about an hour, on 14 to 16 cores of a busy machine with a `headroom` of 1.1, and each failure was traced.
 
 | Failure | Cause |
 |---|---|
