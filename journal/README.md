@@ -273,6 +273,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The fence trusted an old check of a primary that it could reach](bugs/bug-fence-ignores-reachable-primary.md)
 - [Settings of the fence's own connection changed its answer](bugs/bug-fence-inherits-session-settings.md)
 - [The fence missed a default that was set and reset without the log](bugs/bug-fence-misses-default-in-unsaved-wal.md)
+- [The fence missed a default that was set and reset while it waited](bugs/bug-fence-misses-default-during-its-wait.md)
 - [No receiver noticed a restart without the options during an outage of the log](bugs/bug-fence-misses-restart-during-outage.md)
 - [The fence took a server that was restarted twice for unchanged](bugs/bug-fence-misses-two-restarts.md)
 - [The fence skipped the WAL of a promoted server](bugs/bug-fence-skips-wal-of-promoted-server.md)

@@ -45,4 +45,4 @@ That cause has no bound of 5 s. It has given 6.8 s, so another seed can exceed t
 
 **WAL after the fence's check is not scanned.** A default can be set by a `COMMIT` that does not wait, be used, and be reset, all between two of the receiver's checks and after the fence's own.
 The fence then passes, and the log lacks those commits. This was already so while the fence waited for the replay, because the second check accepts `unverified`.
-The wait for a lagging stream adds up to half of `--timeout`. The receiver checks each second meanwhile, and finds any default that lasts longer. This was found by reading, and has not been reproduced.
+The wait for a lagging stream adds up to half of `--timeout`. The receiver checks each second meanwhile, and finds any default that lasts longer. This was found by reading, and then [reproduced and fixed](bugs/bug-fence-misses-default-during-its-wait.md).

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,8 @@ type proxy struct {
 	isBlocked atomic.Bool
 	// bytesPerSecond, if positive, limits each direction of each connection.
 	bytesPerSecond atomic.Int64
+	// maxForwardedBytes, if positive, stalls each direction of a connection before it exceeds that total. It spares new connections.
+	maxForwardedBytes atomic.Int64
 	// connectDelay is the time.Duration by which each connection is delayed.
 	connectDelay atomic.Int64
 	// readDelay is the time.Duration by which the data of each read is delayed, in each direction.
@@ -30,20 +33,17 @@ func startProxy(t testing.TB, target string) *proxy {
 	t.Cleanup(func() { listener.Close() })
 	p := &proxy{address: listener.Addr().String()}
 	p.target.Store(&target)
-	awaitUnblocked := func() bool {
-		for p.isBlocked.Load() && t.Context().Err() == nil {
-			wait.Sleep(t.Context(), 10*time.Millisecond)
-		}
-		return t.Context().Err() == nil
-	}
-	forward := func(from, to net.Conn) {
+	forward := func(from, to net.Conn, isLimited bool) {
 		defer to.Close()
-		for buffer := make([]byte, 16<<10); ; {
+		for buffer, totalBytes := make([]byte, 16<<10), int64(0); ; {
 			byteCount, err := from.Read(buffer)
 			if delay := p.getDelay(byteCount); delay > 0 {
 				wait.Sleep(t.Context(), delay)
 			}
-			if !awaitUnblocked() || err != nil {
+			if isLimited {
+				totalBytes += int64(byteCount)
+			}
+			if !p.awaitUnblocked(t.Context(), totalBytes) || err != nil {
 				return
 			}
 			if _, err := to.Write(buffer[:byteCount]); err != nil {
@@ -59,17 +59,31 @@ func startProxy(t testing.TB, target string) *proxy {
 			}
 			go func() {
 				defer accepted.Close()
-				if wait.Sleep(t.Context(), time.Duration(p.connectDelay.Load())); !awaitUnblocked() {
+				if wait.Sleep(t.Context(), time.Duration(p.connectDelay.Load())); !p.awaitUnblocked(t.Context(), 0) {
 					return
 				}
 				if dialed, err := net.Dial("tcp", *p.target.Load()); err == nil {
-					go forward(accepted, dialed)
-					forward(dialed, accepted)
+					isLimited := p.maxForwardedBytes.Load() == 0
+					go forward(accepted, dialed, isLimited)
+					forward(dialed, accepted, isLimited)
 				}
 			}()
 		}
 	}()
 	return p
+}
+
+// awaitUnblocked returns false if ctx has ended.
+func (p *proxy) awaitUnblocked(ctx context.Context, totalBytes int64) bool {
+	for (p.isBlocked.Load() || p.exceedsLimit(totalBytes)) && ctx.Err() == nil {
+		wait.Sleep(ctx, 10*time.Millisecond)
+	}
+	return ctx.Err() == nil
+}
+
+func (p *proxy) exceedsLimit(totalBytes int64) bool {
+	limit := p.maxForwardedBytes.Load()
+	return limit > 0 && totalBytes > limit
 }
 
 // getDelay returns for how long the result of one read is held back.

@@ -1,11 +1,14 @@
 package postgres
 
 import (
+	"context"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
@@ -132,4 +135,63 @@ func TestPostgresFenceWaitsForALaggingStream(t *testing.T) {
 	if result := <-results; result.Status != 0 {
 		t.Fatalf("the fence gave %v, expected exit status 0", result)
 	}
+}
+
+// commitUnderTemporaryDefault commits a row without waiting for the log, and leaves no default in the catalog.
+func (s *server) commitUnderTemporaryDefault() {
+	s.t.Helper()
+	s.executeLocally("ALTER ROLE postgres SET synchronous_commit = local")
+	s.execute("INSERT INTO commits VALUES (2)", "ALTER ROLE postgres RESET ALL")
+}
+
+func (f *fixture) startFence(arguments ...string) *process {
+	arguments = append([]string{"--context", f.cluster.GetContextPath(), "postgres", "fence", "--timeout", "3m"}, arguments...)
+	command := clustertest.NewCommand(context.WithoutCancel(f.t.Context()), f.t, arguments...)
+	command.Env = append(command.Environ(), "PGCONNECT_TIMEOUT=60") // By default, a server that needs 2 s counts as unreachable.
+	return startProcess(f.t, command, syscall.SIGKILL)
+}
+
+func TestPostgresFenceSeesADefaultThatWasSetAndResetDuringALag(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology()) // A new stream would save all WAL.
+	f.initDatabase("primary", smallSegments)
+	primary := f.startServer("primary", synchronousSetting, keepWALSetting).awaitWritable()
+	link, receiver := f.startProxiedReceiver(primary)
+	f.awaitVerifiedState(primary)
+	link.maxForwardedBytes.Store(64 << 10)
+	primary.executeLocally("PERFORM pg_logical_emit_message(true, '', repeat('x', 128 << 10))")
+	fence := f.startFence()
+	f.awaitDatabase("lagging", func(database *admin.DatabaseStatus) bool {
+		return strings.Contains(database.Detail, "the log still lacks WAL")
+	})
+	sendSignal := func(signal syscall.Signal) {
+		require.NoError(t, receiver.command.Process.Signal(signal))
+		require.NoError(t, fence.command.Process.Signal(signal))
+	}
+	sendSignal(syscall.SIGSTOP) // No check can read the default.
+	primary.executeLocally("PERFORM pg_logical_emit_message(true, '', repeat('x', 2 << 20))")
+	primary.commitUnderTemporaryDefault()
+	link.maxForwardedBytes.Store(3 << 19) // The stream stalls within the second message.
+	time.Sleep(time.Second)               // The fence's first check expires.
+	sendSignal(syscall.SIGCONT)
+	fence.expectFailure("--accept-async")
+}
+
+func TestPostgresFenceSeesADefaultThatWasSetAndResetDuringTheReplay(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+	standby := f.startStandby(primary, "standby", "")
+	standby.execute("SELECT pg_wal_replay_pause()")
+	standby.awaitCondition("pg_get_wal_replay_pause_state() = 'paused'")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	fence := f.startFence("--dsn", standby.dsn)
+	f.awaitCheck(2, "fenced for a promotion")
+	standby.stopStreaming()
+	receiver.stop(syscall.SIGKILL) // No check can read the default.
+	primary.commitUnderTemporaryDefault()
+	time.Sleep(time.Second) // The fence's first check expires.
+	standby.execute("SELECT pg_wal_replay_resume()")
+	fence.expectFailure("was changed without waiting for the log")
 }

@@ -22,6 +22,9 @@ type Probe struct {
 	// IsSuccessor is true if it is the old primary, but on a descendant of that timeline.
 	IsSuccessor bool
 
+	// UnsavedChangeLSN is that of the change which ScanUnsavedWAL has found, or 0.
+	UnsavedChangeLSN walformat.LSN
+
 	systemID   walformat.SystemID
 	timeline   walformat.Timeline
 	catalog    Catalog
@@ -128,6 +131,7 @@ func (p *Probe) ScanUnsavedWAL(ctx context.Context, view *logview.View, checked 
 			return
 		}
 		if included, _ := p.catalog.SplitChanges(scanner.Scan(from, wal)); len(included) > 0 {
+			p.UnsavedChangeLSN = included[0].LSN
 			p.Exceptions = append(p.Exceptions, newUnverified("the log lacks WAL from %s, in which a default of a role or database, "+
 				"or a subscription, was changed without waiting for the log", included[0].LSN)...)
 			return

@@ -28,7 +28,7 @@ import (
 const (
 	fenceApplicationName = "epochlog fence"
 	replayPollInterval   = 100 * time.Millisecond
-	// maxCheckAge is how long saving and replaying may take before the old primary is checked again.
+	// maxCheckAge is how long the wait for a lag, saving and replaying may take before the old primary is checked again.
 	maxCheckAge = time.Second
 	// replayStallTimeout is how long a replica may replay nothing and receive nothing before its walreceiver is restarted.
 	// It doubles with each restart, since the next one must connect and receive its segment from the start.
@@ -84,7 +84,6 @@ func Fence(ctx context.Context, logClient *client.Client, options Options) (Stat
 	if err == nil {
 		oldPrimary, err = assessOldPrimary(ctx, logClient, options, candidate)
 	}
-	checkedAt := time.Now()
 	if err == nil {
 		options.AcceptedNames = slices.Concat(options.AcceptedNames, oldPrimary.AcceptedNames)
 		err = cmp.Or(oldPrimary.refuseUnaccepted(options.AcceptedNames), connectErr)
@@ -116,7 +115,7 @@ func Fence(ctx context.Context, logClient *client.Client, options Options) (Stat
 		return state, err
 	}
 	state, err := confirmReplay()
-	if err == nil && time.Since(checkedAt) > maxCheckAge {
+	if err == nil && time.Since(oldPrimary.checkedAt) > maxCheckAge {
 		if err = recheckOldPrimary(ctx, logClient, options, candidate); err == nil {
 			state, err = confirmReplay()
 		}

@@ -49,6 +49,10 @@ type assessment struct {
 	needsReceiver bool
 	// hasEnded is true if the server's timeline has ended in the log.
 	hasEnded bool
+	// checkedAt is when the streaming receiver's check was requested, or else when the probes ended. Later WAL is not scanned.
+	checkedAt time.Time
+	// unsavedChangeLSN is that of commitcheck.Probe.
+	unsavedChangeLSN walformat.LSN
 }
 
 // hostProbe is the result of probeHost.
@@ -73,6 +77,7 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 	defer reporter.Close()
 	var probes map[string]hostProbe
 	var pendingCheckID uint64
+	var requestedAt time.Time
 	// A running receiver gets half of the time to supply the proof. The rest is for saving the fence and for the replay.
 	receiverDeadline := time.Now().Add(undecidedTimeout)
 	if slices.Contains(options.AcceptedNames, logview.UnverifiedException) {
@@ -81,6 +86,9 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 		receiverDeadline = deadline.Add(-time.Until(deadline) / 2)
 	}
 	for startedAt := time.Now(); ; wait.Sleep(ctx, replayPollInterval) {
+		if pendingCheckID == 0 {
+			requestedAt = time.Now()
+		}
 		report, err := queryReceivers(ctx, reporter, pendingCheckID)
 		if err != nil {
 			return assessment{}, err
@@ -108,7 +116,8 @@ func assessOldPrimary(ctx context.Context, logClient *client.Client, options Opt
 			return assessment{}, fmt.Errorf("save the check of the old primary: %w", err)
 		}
 		probe := probes[stored.Host].Probe
-		if isDetached {
+		if result.checkedAt = requestedAt; isDetached {
+			result.checkedAt, result.unsavedChangeLSN = time.Now(), probe.UnsavedChangeLSN
 			result.hasEnded = view.HasSourceShutDown(ctx, result.stored)
 			result.addDetachedFindings(probe)
 		}
@@ -303,10 +312,24 @@ func (a *assessment) refuseUnaccepted(acceptedNames []string) error {
 // recheckOldPrimary finds a setting that has changed while the fence waited. A failover often stops or restarts
 // the old primary at this point, so it needs no new proof.
 func recheckOldPrimary(ctx context.Context, logClient *client.Client, options Options, candidate *replica) error {
-	options.AcceptedNames = append(slices.Clone(options.AcceptedNames), logview.UnverifiedException)
+	acceptedNames := options.AcceptedNames
+	options.AcceptedNames = append(slices.Clone(acceptedNames), logview.UnverifiedException)
 	result, err := assessOldPrimary(ctx, logClient, options, candidate)
 	if err != nil {
 		return err
+	}
+	if result.isStreaming() && result.UnverifiedReason != "" { // The receiver has yet to find the fence, and cannot save or scan that WAL.
+		view, stored, err := readStoredState(ctx, logClient)
+		if err != nil {
+			return err
+		}
+		if probe := probeHost(ctx, view, stored, options, stored.Host); probe.UnsavedChangeLSN != 0 {
+			result.unsavedChangeLSN = probe.UnsavedChangeLSN
+			result.addStoredExceptions(probe.Exceptions, nil)
+		}
+	}
+	if result.unsavedChangeLSN != 0 { // That is a finding, and not a missing proof.
+		return result.refuseUnaccepted(acceptedNames)
 	}
 	return result.refuseUnaccepted(options.AcceptedNames)
 }
