@@ -497,6 +497,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A silent member could be removed with log that it had just copied](bugs/bug-silent-member-leaves-with-unreported-log.md)
 - [The simulated operator gave no `--trust-disks` after damage in the journal](bugs/bug-simulated-operator-ignores-journal-damage.md)
 - [The simulator expected the loss of log that no window was owed](bugs/bug-simulator-expects-unreported-loss.md)
+- [The simulator did not count a bit flip in an unsaved segment as a cause of loss](bugs/bug-simulator-omits-flip-in-unsaved-segment.md)
 - [Reads by time started too early on a former primary](bugs/bug-since-on-former-primary.md)
 - [A stale writer passed its condition after a change had skipped lost epochs](bugs/bug-skipped-epochs-reuse-offsets.md)
 - [A skipped process blocked the rotation of the authority](bugs/bug-skipped-process-blocks-rotation.md)
