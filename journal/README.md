@@ -550,6 +550,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`restore-wal` refused targets that PostgreSQL accepts](bugs/bug-target-time-formats.md)
 - [A test took a lagging standby for a failure](bugs/bug-test-took-a-lagging-standby-for-a-failure.md)
 - [A server could return before its port was free](bugs/bug-serve-returns-before-its-port-is-free.md)
+- [A failover could empty the log of a member of the commit set](bugs/bug-truncation-empties-a-commit-set-log.md)
 - [Queued ticks made each round of a busy node longer than the last](bugs/bug-ticks-pile-up.md)
 - [A read by time called existing log released](bugs/bug-time-called-released.md)
 - [One wrong read of the journal cut off a log's last flush](bugs/bug-transient-read-of-a-shared-page.md)

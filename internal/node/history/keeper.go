@@ -107,7 +107,8 @@ func (k *Keeper) ReleaseLog(r *Replica) {
 		keepFrom = min(keepFrom, k.directory.ArchiveHole.GetFirst().Position)
 	}
 	if k.windowFirst = start.Offset; k.limits.Epoch == r.getEpoch() { // A newer epoch may have a further claim.
-		k.log.Release(min(keepFrom, r.Saved.Position, start.Position))
+		// The last saved batch stays. A failover may truncate all that follows it, and an empty log has lost its end and its producers.
+		k.log.Release(min(keepFrom, max(r.Saved.Position, 1)-1, start.Position))
 	}
 	k.log.SetHeldBytes(measureDistance(k.log.GetState().First.Position, min(start.Position, k.log.FindSegmentStart(start.Position).Position)))
 }
