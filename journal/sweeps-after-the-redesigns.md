@@ -11,3 +11,13 @@ On 32 cores that other work shared, the first two took 240 and 93 s.
 
 Before that, each group of fixes had an independent model tester, who read the code and tried the likeliest break on real processes. Every one of them found a loss or a wrong answer that the author's tests and sweeps had missed,
 and several were regressions of the redesign itself: deleting an old rule had also deleted a case that it covered. So before a rule is deleted, list the losses that its tests guard against, and give each a test under the new design.
+
+## Before release 0.4.0
+
+New seeds from 27400000, on the build with writers' fences and consumers.
+
+| Sweep | Seeds | Failed |
+|---|---|---|
+| `TestSeeds` | 12,000 | One: the checker did not count a flipped bit in an unsaved segment as a cause of loss |
+| With an archive | 4,000 | Two: [a log was emptied](bugs/bug-truncation-empties-a-commit-set-log.md), and an override halted its appointee, which is a known issue |
+| Many logs | 500 | None |
