@@ -67,10 +67,18 @@ The writers have 256 connections. Each cell is the p99 of the three rounds, in m
 | | | 2,000 | 15, 17, 12 | 301, 604, 392 |
 | **Native frames, pipelined on one connection** | the same | 40,000 | 649, 2,216, 1,273 | 298, 1,860, 268 |
 | | | 2,000 | 48, 17, 15 | 26, 30, 24 |
+| The same, at `25e30af6`, run 1 | 32 idle cores, flush 0.14 ms | 40,000 | 2.96, 3.33, 2.48 | 3.54, 18.59, 3.77 |
+| | | 2,000 | 0.85, 0.80, 0.92 | 1.22, 1.06, 1.20 |
+| Run 2 | the same, flush 0.10 ms | 40,000 | 2.62, 2.99, 2.75 | 2.60, 3.80, 3.57 |
+| | | 2,000 | 0.87, 0.80, 0.95 | 1.12, 1.14, 1.15 |
 
 HTTP was the first guess, since it needed no new message, and missed the goal by a factor of 5 to 10. The likely causes are the garbage of each request on the primary, and that of the
 benchmark's own process, which now collects only between rounds; neither was profiled. The pool then collapsed. The likely cause is that a delayed commit makes the next one open a connection, whose handshake delays more.
-One connection for each client ended that. **The goal of 10% is not yet shown:** the last rows are dominated by the other programs, and need a run on idle cores.
+One connection for each client ended that. The rows on 6 cores are dominated by the other programs.
+
+**The goal of 10% is missed.** On idle cores, the median p99 of both runs rose by 28% (0.8 ms) at 40,000 records/s, and by 33% (0.3 ms) at 2,000. The runs' own ratios were 1.28 and 1.30, and 1.41 and 1.31.
+The median p50 rose from 1.12 to 1.25 ms, and from 0.46 to 0.57 ms. Every round with commits reached 9,987 or more a second.
+The guest's CPUs waited 17 s for the host in run 1, which has the round of 18.6 ms, and 0.4 s in run 2. The increase was not profiled. The consumers share the nodes' machine, so part of it may be their own CPU use.
 
 ## Checks
 

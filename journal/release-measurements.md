@@ -79,3 +79,19 @@ The disk's bandwidth, against which the page sets `batched`, is from the peers' 
 | The peers | 537 | 13 | 0.17 |
 
 In the rolling restart, the longest waits were 243, 239, 261 and 289 ms for the nodes of `main`, 155, 223, 324 and 355 for `east`, 159, 176, 367 and 287 for `west`, and 79 to 115 for the witnesses. The longest stop took 10.1 s.
+
+## After writers' fences and consumers
+
+These runs are of `25e30af6`. The cost of consumers' commits [misses its goal](named-consumers.md#the-cost-of-commits): the writers' p99 rose by 28% at 40,000 records/s, and by 33% at 2,000.
+
+A log that uses neither feature shows no slowdown in `benchmarks/compare.py --rounds 1 --seconds 4 --scenarios single,concurrent,batched`. It ran twice, the second time with the binaries in reverse order.
+The CPU wait was 43 and 4 s, and the flush 0.13 and 0.14 ms. Two rounds cannot exclude a difference of a few percent.
+
+| Rounds 1 and 2 | `e40f6a4e` | `25e30af6` |
+|---|---|---|
+| `single`, p50 ms | 0.50, 0.49 | 0.48, 0.45 |
+| `single`, p99 ms | 0.84, 0.81 | 0.77, 0.73 |
+| `concurrent`, thousand records/s | 219, 271 | 221, 264 |
+| `concurrent`, p99 ms | 24.9, 19.1 | 23.5, 19.7 |
+| `batched`, thousand records/s | 710, 785 | 774, 787 |
+| `batched`, p99 ms | 37.0, 34.8 | 37.4, 33.0 |
