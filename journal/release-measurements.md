@@ -95,3 +95,20 @@ The CPU wait was 43 and 4 s, and the flush 0.13 and 0.14 ms. Two rounds cannot e
 | `concurrent`, p99 ms | 24.9, 19.1 | 23.5, 19.7 |
 | `batched`, thousand records/s | 710, 785 | 774, 787 |
 | `batched`, p99 ms | 37.0, 34.8 | 37.4, 33.0 |
+
+### Reading the archive
+
+`benchmarks/archive.py --rounds 1 --gigabytes 1 --scenarios read,wal` ran with SeaweedFS 4.18 and PostgreSQL 15, in the order of the rows. My time limit left out a third round of `25e30af6`.
+Rates are in MB/s. The flush is that before `read` and before `wal`.
+
+| Build | CPU wait, s | Flush, ms | `read` | The store | `restore-wal` through a node | Without a cluster | The store |
+|---|---|---|---|---|---|---|---|
+| `14876c23` | 0.2 | 0.18, 0.12 | 584 | 2,861 | 474 | 639 | 3,884 |
+| `25e30af6` | 0.2 | 0.12, 0.12 | **259** | 3,276 | 593 | 645 | 3,825 |
+| `14876c23` | 35 | 0.16, 0.17 | 514 | 3,111 | 652 | 749 | 3,112 |
+| `25e30af6` | 91 | 0.15, 0.19 | **237** | 1,781 | 578 | 338 | 3,230 |
+| `14876c23` | 8 | 0.26, 0.11 | 520 | 2,984 | 624 | 638 | 2,438 |
+
+An earlier comparison gave 233 to 243 MB/s through a node, against 234, 459 and 489 for `14876c23`, whose one slow run left it open whether that was noise.
+It is a regression: the first pair had almost no CPU wait and differs by a factor of 2.3. It was neither profiled nor bisected. The 338 MB/s are from the run with the most CPU wait, and were not repeated.
+Next, profile the node and the command during `read`. `restore-wal`, which has a reader for each of 16 segments, is not slower through a node, which suggests a limit for each reader.
