@@ -142,7 +142,7 @@ func (c *Cluster) reportProcesses() {
 		content, _ := os.ReadFile(c.GetLogPath(process.Name))
 		lines := slices.Collect(strings.Lines(string(content)))
 		lines = slices.DeleteFunc(lines, func(line string) bool { return strings.Contains(line, `"msg":"audit"`) }) // Polls would fill the dump.
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.PID)) // It shows a signal that the test did not send, and the CPU time.
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.PID))                                           // It shows a signal that the test did not send, and the CPU time.
 		c.t.Logf("log of %s (%s; %.100s):\n%s", process.Name, process.State, stat, strings.Join(lines[max(0, len(lines)-dumpedLineCount):], ""))
 		names = append(names, process.Name)
 	}
