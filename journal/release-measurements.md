@@ -110,5 +110,37 @@ Rates are in MB/s. The flush is that before `read` and before `wal`.
 | `14876c23` | 8 | 0.26, 0.11 | 520 | 2,984 | 624 | 638 | 2,438 |
 
 An earlier comparison gave 233 to 243 MB/s through a node, against 234, 459 and 489 for `14876c23`, whose one slow run left it open whether that was noise.
-It is a regression: the first pair had almost no CPU wait and differs by a factor of 2.3. It was neither profiled nor bisected. The 338 MB/s are from the run with the most CPU wait, and were not repeated.
-Next, profile the node and the command during `read`. `restore-wal`, which has a reader for each of 16 segments, is not slower through a node, which suggests a limit for each reader.
+The first pair had almost no CPU wait and differs by a factor of 2.3, so I took it for a regression of the read path. The 338 MB/s are from the run with the most CPU wait, and were not repeated.
+
+### Where the slow read waits
+
+The sustained rate is about the same. A read that starts a few seconds after the load waits for the network scheduler, in both versions. No code was changed.
+
+`archive/reader.go` is the same in both versions, and the network's scheduling in package `traffic` is too. CPU profiles of the node, each over three reads of 0.4 GB, had 3.05 and 3.00 s of samples in the same functions.
+
+A variant of the `read` scenario read the same 1 GB three times, with an execution trace of the node's first 10 s. The second read used the command of `14876c23`. The CPU wait was at most 0.3 s. All figures are seconds.
+
+| Build | First read | Second | Third | Blocked in `traffic.(*Limiter).await` | Blocked in `awaitArchived` |
+|---|---|---|---|---|---|
+| `14876c23` | 1.97 | 1.53 | 1.44 | 0.49 | 0.08 |
+| `ddbcf1db` | **4.01** | 1.43 | 1.59 | 2.28 | 0.11 |
+| `14876c23` | 1.72 | 1.35 | 1.39 | 0.37 | 0.08 |
+| `ddbcf1db` | **2.81** | 1.55 | 1.57 | 1.25 | 0.18 |
+| `14876c23` | **3.97** | 1.08 | 1.25 | 2.57 | 0.08 |
+| `ddbcf1db` | **3.80** | 1.46 | 1.30 | 2.33 | 0.08 |
+
+The wait is under `scheduledSink.Send`, for grants of the network limiter. The store and the read-ahead are not the limit.
+
+I guessed that the read starts within `CommitTimeout`, 2 s, of the last append. That alone is wrong: a read directly after a load was fast.
+One cluster of each build gave these times. The last four reads each followed a new load of 100,000 records/s for 1 s.
+
+| Start of the read | 7 s after the first load | At once | After 3 s | At once | After 3 s |
+|---|---|---|---|---|---|
+| `14876c23` | 1.37 | 1.38 | **3.31** | 1.44 | **3.44** |
+| `ddbcf1db` | 1.42 | 1.47 | **2.01** | 1.31 | **1.86** |
+
+So the delay depends on when the read starts, and here the release was the slower. The benchmark starts its read 2 to 3 s after the load, when the last upload has ended.
+The largest delays are close to `CommitTimeout`. An untested guess is that a late sample reaches `ObserveCommit` about then, after which the scheduler paces for 2 s by a capacity that no further sample raises.
+Why the benchmark meets the delay more often with the current build is not known. The scheduler protects the latency of commits, so a change needs more evidence than this.
+
+Next, log the samples of `ObserveCommit` and the capacity after a load ends, and let the benchmark report a first and a repeated read.
