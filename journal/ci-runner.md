@@ -93,6 +93,7 @@ The official run failed twice after a local run had passed. So the tests of real
 | A node that never listened, in any test | [A race in Go's runtime](bugs/bug-node-stalls-at-its-start.md) |
 | `TestOnlyMembersChangeState` | The product: [`Serve` returned before its port was free](bugs/bug-serve-returns-before-its-port-is-free.md) |
 | `TestEmptyNodeRefusesAWitnessThatItsSeedReportsAsRemoved`, in a full run | The test, by inference: it looked for `403` in an error, which a port number can contain, and then stopped the node before that handled signals |
+| `TestPostgresTimelines`, in a full run | The known refusal of a recovery to the very end of an idle backup. The test raced with the receiver's empty transaction. It now commits after its backup, with the same assertions, and a marked test shows the refusal every time. |
 | Three jobs at once | A SIGKILL from outside CI, whose sender was not found |
 
 `go test ./...` was run once on two cores, at `e40f6a4e`, while the rest of the machine was saturated. It took 61 minutes, and `test/postgres` 34 of them, so the README's timeout of 30 minutes is now 90.

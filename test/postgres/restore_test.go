@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -122,6 +124,7 @@ func TestPostgresTimelines(t *testing.T) {
 	third.execute("SELECT pg_promote()", "INSERT INTO commits VALUES (4)")
 	third.awaitCondition("pg_walfile_name(pg_current_wal_lsn()) LIKE '00000004%'")
 	third.takeBackup("late-backup")
+	third.execute("UPDATE commits SET id = id") // Without a commit here, see TestPostgresRecoveryToTheEndOfAnIdleBackupAttaches.
 	third.execute("SELECT pg_create_restore_point('late')", "INSERT INTO commits VALUES (5)")
 	third.stop(syscall.SIGQUIT)
 	receiver.stop(syscall.SIGTERM)
@@ -215,4 +218,25 @@ func TestPostgresReceiverRefusesALogOfOtherRecords(t *testing.T) {
 	f.startReceiver(primary).expectFailure("is not PostgreSQL WAL")
 	primary.awaitCondition("count(*) = 0 FROM pg_replication_slots")
 	f.cluster.MustRun("hello\n", "append")
+}
+
+func TestPostgresRecoveryToTheEndOfAnIdleBackupAttaches(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.execute("INSERT INTO commits VALUES (1)")
+	receiver.stop(syscall.SIGTERM) // It would race with the backup to commit its empty transaction.
+	primary.takeBackup("backup")
+	primary.execute("SELECT pg_create_restore_point('end')")
+	receiver = f.startReceiver(primary)
+	primary.execute("INSERT INTO commits VALUES (2)")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+
+	fork := f.startRecovery("backup", "fork", "", synchronousSetting, "recovery_target_name=end", "recovery_target_action=promote").awaitWritable()
+	var refusal error
+	if receiver, cause := f.offerServer(fork, "--allow-fork"); receiver == nil {
+		refusal = errors.New(cause)
+	}
+	knownbug.ExpectFailure(t, "A point-in-time recovery to the very end of another tool's backup of an idle database can be refused", "cannot prove", refusal)
 }
