@@ -21,3 +21,5 @@ New seeds from 27400000, on the build with writers' fences and consumers.
 | `TestSeeds` | 12,000 | One: the checker did not count a flipped bit in an unsaved segment as a cause of loss |
 | With an archive | 4,000 | Two: [a log was emptied](bugs/bug-truncation-empties-a-commit-set-log.md), and an override halted its appointee, which is a known issue |
 | Many logs | 500 | None |
+
+After the last change of the product, at `d45742bd`, 12,000 further seeds from 27500000 passed, and so did 4,000 with an archive.
