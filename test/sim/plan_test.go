@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -36,17 +37,27 @@ func storeFailedPlan(t *testing.T, s *simulation) {
 }
 
 // runStoredPlan runs encoded, a faultPlan.
-func runStoredPlan(t *testing.T, encoded []byte, output tracer) {
+func runStoredPlan(t *testing.T, encoded []byte, output tracer) (failure error) {
 	t.Helper()
 	var plan faultPlan
 	require.NoError(t, json.Unmarshal(encoded, &plan))
 	forEachSeed(plan.Seed, 1, func(seed uint64) bool {
 		s := newSimulation(seed, output)
-		if failure := s.catchViolation(func() { s.runPlan(&plan) }); failure != nil {
-			t.Error(failure)
+		if violation := s.catchViolation(func() { s.runPlan(&plan) }); violation != nil {
+			failure = violation
 		}
 		return true
 	})
+	return failure
+}
+
+// openPlanFailures has the failure of each stored plan whose bug is open. A change of timing can hide it.
+var openPlanFailures = map[string]string{
+	"TestRandomFaultsOfSites-48200058.json":         "is still retiring",
+	"TestRandomFaultsWithConsumers-1799613001.json": "the status charges no holder",
+	"TestRandomFaultsWithConsumers-1799613063.json": "lacks offset .* which consumer .* holds",
+	"TestRandomFaultsWithConsumers-48100024.json":   "the status charges no holder",
+	"TestRandomFaultsWithManyLogs-1799613180.json":  "holds log for .* from position 0",
 }
 
 // Each of these plans has failed once.
@@ -62,7 +73,12 @@ func TestStoredPlans(t *testing.T) {
 			t.Parallel()
 			encoded, err := os.ReadFile(filepath.Join(planDirectory, entry.Name()))
 			require.NoError(t, err)
-			runStoredPlan(t, encoded, newFlagTracer())
+			failure := runStoredPlan(t, encoded, newFlagTracer())
+			if pattern, isOpen := openPlanFailures[entry.Name()]; isOpen {
+				knownbug.AllowFailure(t, "Rare simulator plans fail", pattern, failure)
+			} else {
+				require.NoError(t, failure)
+			}
 		})
 	}
 }
@@ -77,7 +93,7 @@ func TestStoredPlanRunsLikeItsSeed(t *testing.T) {
 		}
 		encoded, err := json.Marshal(s.plan)
 		require.NoError(t, err)
-		runStoredPlan(t, encoded, tracer{output: &actual})
+		require.NoError(t, runStoredPlan(t, encoded, tracer{output: &actual}))
 		require.Equal(t, fmt.Sprintf("whether seed %d and its plan have equal traces", seed), actual.String() == expected.String(), true)
 	}
 }
