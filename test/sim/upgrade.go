@@ -10,9 +10,9 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/minversion"
 )
 
-// nextVersion follows the release's. With the build tag nextversion, its gates open too.
+// nextVersion is this build's newest, so runs with mixed builds pass through each of its gates.
 var (
-	nextVersion        = version.Gates[version.GateRehearsalAck].Since
+	nextVersion        = version.Newest
 	oldBuild, newBuild = version.NewRange(nextVersion - 1), version.NewRange(nextVersion)
 )
 

@@ -2,9 +2,9 @@ package version
 
 const (
 	// release is the number of this release, and the first heading of CHANGELOG.md.
-	release = "0.4.0"
+	release = "0.5.0"
 	// releaseVersion is the newest cluster version of this release.
-	releaseVersion Cluster = 1
+	releaseVersion Cluster = 2
 	// LastFrozen is the newest cluster version that a published release supports. The encodings up to it never change.
 	LastFrozen Cluster = 1
 )
