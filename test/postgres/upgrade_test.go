@@ -21,6 +21,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
@@ -48,23 +49,30 @@ func (w *pacedWriter) runCalls(ctx context.Context, save func(number int64) erro
 	}
 }
 
-// upgradeFixture is a cluster in which a process runs the next build while its configuration file has a sibling ending in ".next".
+// buildPair has the binaries of an upgrade, and the release and newest cluster version of the earlier one.
+type buildPair struct {
+	earlier, later string
+	release        string
+	version        version.Cluster
+}
+
+// upgradeFixture is a cluster in which a process runs the later build while its configuration file has a sibling ending in ".next".
 type upgradeFixture struct {
 	*fixture
+	builds      buildPair
 	writers     []*pacedWriter
 	stopWriters func()
 }
 
 var upgradeLogNames = []string{"default", "ward", "orders"}
 
-func newUpgradeFixture(t *testing.T) *upgradeFixture {
+func newUpgradeFixture(t *testing.T, builds buildPair, start func(testing.TB, *config.Topology, string) *clustertest.Cluster) *upgradeFixture {
 	installed, wrapper := newInstallation(t), filepath.Join(t.TempDir(), "epochlog")
-	script := fmt.Sprintf("#!/bin/sh\n[ -e \"$3.next\" ] && exec '%s' \"$@\"\nexec '%s' \"$@\"\n",
-		clustertest.GetNextBinary(t), clustertest.GetBinary(t))
+	script := fmt.Sprintf("#!/bin/sh\n[ -e \"$3.next\" ] && exec '%s' \"$@\"\nexec '%s' \"$@\"\n", builds.later, builds.earlier)
 	require.NoError(t, os.WriteFile(wrapper, []byte(script), 0o700))
 	description := newLocalTopology()
 	description.Policy.History = topology.HistoryWindow{UntilTrim: true}
-	f := &upgradeFixture{fixture: &fixture{installation: installed, cluster: clustertest.StartWithExecutable(t, description, wrapper)}}
+	f := &upgradeFixture{fixture: &fixture{installation: installed, cluster: start(t, description, wrapper)}, builds: builds}
 	f.installRestoreCommand(f.cluster.GetContextPath())
 	f.cluster.CreateLogs(upgradeLogNames[1:]...)
 	return f
@@ -211,9 +219,17 @@ func (f *upgradeFixture) listNextEncodings(node, witness string) (found []string
 	return found
 }
 
+func (f *upgradeFixture) runEarlierBuild(arguments ...string) clustertest.Result {
+	return clustertest.RunExecutable(f.t, f.builds.earlier, f.directory, arguments...)
+}
+
+// readRecords uses the earlier build, whose clients the upgrade does not count.
 func (f *upgradeFixture) readRecords(logName string) (records []string) {
-	output := f.cluster.ForLog(logName).MustRun("", "read", "--format", "base64")
-	for line := range strings.Lines(output) {
+	result := f.runEarlierBuild("--context", f.cluster.GetContextPath(), "--log", logName, "read", "--format", "base64", "--timeout", "60s")
+	if result.Status != 0 {
+		f.t.Fatalf("read %s: %v", logName, result)
+	}
+	for line := range strings.Lines(result.Stdout) {
 		data, err := base64.StdEncoding.DecodeString(line)
 		require.NoError(f.t, err)
 		records = append(records, string(data))
@@ -221,13 +237,13 @@ func (f *upgradeFixture) readRecords(logName string) (records []string) {
 	return records
 }
 
-// expectRefusedStart requires that the current build exits on the directory of a stopped process, and changes nothing.
+// expectRefusedStart requires that the earlier build exits on the directory of a stopped process, and changes nothing.
 func (f *upgradeFixture) expectRefusedStart(kind, name string) {
 	f.t.Helper()
 	before := readFiles(f.t, f.cluster.GetDataDirectory(name))
-	result := clustertest.RunBinary(f.t, f.directory, "", kind, "--config", f.cluster.GetConfigPath(name))
+	result := f.runEarlierBuild(kind, "--config", f.cluster.GetConfigPath(name))
 	expected := fmt.Sprintf("requires version %d, but this build (release %s) supports up to cluster version %d",
-		version.Newest+1, version.GetBuild().Release, version.Newest)
+		f.builds.version+1, f.builds.release, f.builds.version)
 	if result.Status != 1 || !strings.Contains(result.Stderr, expected) {
 		f.t.Fatalf("the earlier build of %s gave %v, expected status 1 and the text %q", name, result, expected)
 	}
@@ -237,8 +253,19 @@ func (f *upgradeFixture) expectRefusedStart(kind, name string) {
 
 func TestClusterRollsForwardBackAndThroughFinalizeUnderLoad(t *testing.T) {
 	t.Parallel()
-	const current, next = version.Newest, version.Newest + 1
-	f := newUpgradeFixture(t)
+	builds := buildPair{clustertest.GetBinary(t), clustertest.GetNextBinary(t), version.GetBuild().Release, version.Newest}
+	newUpgradeFixture(t, builds, clustertest.StartWithExecutable).runUpgrade(4)
+}
+
+func TestPreviousReleaseRollsForwardBackAndThroughFinalizeUnderLoad(t *testing.T) {
+	t.Parallel()
+	builds := buildPair{clustertest.GetPreviousBinary(t), clustertest.GetBinary(t), clustertest.PreviousRelease, version.LastFrozen}
+	newUpgradeFixture(t, builds, clustertest.StartPreviousRelease).runUpgrade(0)
+}
+
+// runUpgrade expects that listNextEncodings has rehearsedCount results in the end.
+func (f *upgradeFixture) runUpgrade(rehearsedCount int) {
+	t, current, next := f.t, f.builds.version, f.builds.version+1
 	database := f.startNamedDatabase("orders")
 	var witnesses, nodes []string
 	for _, process := range f.cluster.ListProcesses() {
@@ -280,8 +307,8 @@ func TestClusterRollsForwardBackAndThroughFinalizeUnderLoad(t *testing.T) {
 	}
 	f.crashPrimary() // The new receiver writes the next record.
 	clustertest.WaitUntil(t, func() error {
-		if found := f.listNextEncodings(nodes[1], witnesses[2]); len(found) != 4 {
-			return fmt.Errorf("the next encodings in use are %q, expected 4", found)
+		if found := f.listNextEncodings(nodes[1], witnesses[2]); len(found) != rehearsedCount {
+			return fmt.Errorf("the next encodings in use are %q, expected %d", found, rehearsedCount)
 		}
 		return nil
 	})
@@ -290,16 +317,15 @@ func TestClusterRollsForwardBackAndThroughFinalizeUnderLoad(t *testing.T) {
 	f.expectNoLoss(database)
 }
 
-// expectRefusedReturn starts the current build on the directory of a skipped witness. It learns of the next version from the others.
+// expectRefusedReturn starts the earlier build on the directory of a skipped witness. It learns of the next version from the others.
 func (f *upgradeFixture) expectRefusedReturn(name string) {
 	f.t.Helper()
-	result := clustertest.RunBinary(f.t, f.directory, "", "witness", "--config", f.cluster.GetConfigPath(name))
-	if expected := fmt.Sprintf("requires version %d", version.Newest+1); result.Status != 1 || !strings.Contains(result.Stderr, expected) {
+	result := f.runEarlierBuild("witness", "--config", f.cluster.GetConfigPath(name))
+	if expected := fmt.Sprintf("requires version %d", f.builds.version+1); result.Status != 1 || !strings.Contains(result.Stderr, expected) {
 		f.t.Fatalf("the earlier build of %s gave %v, expected status 1 and the text %q", name, result, expected)
 	}
 }
 
-// expectNoLoss reads with the earlier build, whose clients the upgrade does not count.
 func (f *upgradeFixture) expectNoLoss(database *server) {
 	lossKinds := []topology.Kind{topology.KindDropHold, topology.KindResyncStandby, topology.KindRecordLoss}
 	for _, writer := range f.writers {

@@ -118,7 +118,11 @@ func (r Result) String() string {
 // NewCommand returns an epochlog command that ends with ctx or the test binary.
 func NewCommand(ctx context.Context, t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
-	command := exec.CommandContext(ctx, GetBinary(t), arguments...)
+	return newCommand(ctx, GetBinary(t), arguments)
+}
+
+func newCommand(ctx context.Context, executable string, arguments []string) *exec.Cmd {
+	command := exec.CommandContext(ctx, executable, arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }
@@ -126,17 +130,22 @@ func NewCommand(ctx context.Context, t testing.TB, arguments ...string) *exec.Cm
 // RunBinary runs epochlog in directory, with stdin as its input.
 func RunBinary(t testing.TB, directory, stdin string, arguments ...string) Result {
 	t.Helper()
-	return runBinary(t, directory, stdin, nil, arguments)
+	return runBinary(t, GetBinary(t), directory, stdin, nil, arguments)
 }
 
-// runBinary is RunBinary with further environment variables.
-func runBinary(t testing.TB, directory, stdin string, variables, arguments []string) Result {
+// RunExecutable is RunBinary for another build, without input.
+func RunExecutable(t testing.TB, executable, directory string, arguments ...string) Result {
 	t.Helper()
-	GetBinary(t) // The build does not count against the timeout.
+	return runBinary(t, executable, directory, "", nil, arguments)
+}
+
+// runBinary adds variables to the environment.
+func runBinary(t testing.TB, executable, directory, stdin string, variables, arguments []string) Result {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
-	command := NewCommand(ctx, t, arguments...)
+	command := newCommand(ctx, executable, arguments)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = directory, strings.NewReader(stdin), &stdout, &stderr
 	command.Env = append(command.Environ(), variables...)
 	if err := command.Run(); command.ProcessState == nil {

@@ -174,7 +174,7 @@ func (c *Cluster) Run(stdin string, arguments ...string) (result Result) {
 	c.t.Helper()
 	c.waitForReplies(func() map[string]string {
 		variables := []string{"EPOCHLOG_LOG=" + c.logName}
-		result = runBinary(c.t, c.GetDirectory(), stdin, variables, append([]string{"--context", c.GetContextPath()}, arguments...))
+		result = runBinary(c.t, GetBinary(c.t), c.GetDirectory(), stdin, variables, append([]string{"--context", c.GetContextPath()}, arguments...))
 		return listCommandDetails(result)
 	})
 	return result

@@ -38,6 +38,8 @@ type Options struct {
 	// Topology is used only if Directory has no cluster yet. Its addresses are
 	// replaced by loopback ports.
 	Topology *config.Topology
+	// Provision, if set, writes the bundles in place of provision.Init.
+	Provision func(local *config.Topology, directory string) error
 	// DirectLocal bypasses the link emulator inside each site.
 	DirectLocal bool
 	// SeparateCores gives the first nodes cores of their own, and moves the calling process to the shared ones.
@@ -181,7 +183,13 @@ func (c *Cluster) provisionCluster() error {
 		shape := linkemulator.Shape{RoundTrip: link.RoundTrip}
 		c.manifest.Links = append(c.manifest.Links, linkemulator.Link{A: link.Sites[0], B: link.Sites[1], Shape: shape})
 	}
-	if _, err := provision.Init(&local, c.options.Directory); err != nil {
+	var err error
+	if c.options.Provision != nil {
+		err = c.options.Provision(&local, c.options.Directory)
+	} else {
+		_, err = provision.Init(&local, c.options.Directory)
+	}
+	if err != nil {
 		return err
 	}
 	return c.saveManifest()
