@@ -108,7 +108,9 @@ func TestRestoreDrillLeavesTheLiveClusterAlone(t *testing.T) {
 	f.appendRecords(3 * windowRecords)
 	r.run(1, "did not inherit it", "", "read", "--after", f.readCursor(restoredEnd+1).String())
 	f.awaitArchived()
-	r.run(0, fmt.Sprint("starts at offset 0 and ends at offset ", f.end), "", "archive", "show", f.url)
+	r.run(1, "choose one with --archive-cluster", "", "archive", "show", f.url)
+	r.run(0, fmt.Sprint("starts at offset 0 and ends at offset ", f.end), "", "archive", "show", f.url,
+		"--archive-cluster", string(f.GetStatus().Cluster))
 	r.run(0, fmt.Sprint("WARNING: it lacks the ", f.end-restoredEnd, " records"), "", "archive", "show", f.url, "--archive-cluster", drill)
 	f.awaitReleased(restoredEnd, nodeNames...)
 	f.requireRead(0, "--from", "0")

@@ -164,7 +164,7 @@ func chooseCluster(ctx context.Context, store Store, cluster ids.ClusterID, list
 	var descriptions []string
 	for index, c := range candidates {
 		c.setOthers(slices.Concat(candidates[:index], candidates[index+1:]))
-		if !slices.ContainsFunc(c.Others, func(other *ClusterSnapshot) bool { return !c.supersedes(ctx, other) }) {
+		if !slices.ContainsFunc(c.Others, func(other *ClusterSnapshot) bool { return !c.supersedes(other) }) {
 			return c, nil
 		}
 		descriptions = append(descriptions, c.describe())
@@ -205,15 +205,15 @@ func (c *ClusterSnapshot) listAncestors() (clusters []ids.ClusterID) {
 	return clusters
 }
 
-// supersedes reports whether other was restored from c, created and deleted no log by itself, and was a drill for each log.
-func (c *ClusterSnapshot) supersedes(ctx context.Context, other *ClusterSnapshot) bool {
+// supersedes reports whether other was restored from c, created and deleted no log by itself, and added no record to any.
+func (c *ClusterSnapshot) supersedes(other *ClusterSnapshot) bool {
 	return slices.Contains(other.listAncestors(), c.ID) && !slices.ContainsFunc(other.Logs, func(inherited *Snapshot) bool {
 		s := c.FindLog(inherited.Entry.Log)
 		if s == nil || inherited.Entry.IsDeleted && !s.Entry.IsDeleted {
 			return true
 		}
 		isEmpty := inherited.Last.End.Offset == 0 && len(inherited.archive.Ancestors) == 0
-		return !isEmpty && !s.supersedes(ctx, inherited)
+		return !isEmpty && !s.supersedes(inherited)
 	})
 }
 
@@ -252,24 +252,11 @@ func (c *ClusterSnapshot) ListInheritedLogs() (inherited []*Snapshot) {
 // needsAncestor reports whether the log was restored, and its cluster has yet to store a term history of it.
 func (s *Snapshot) needsAncestor() bool { return !s.HasSegment() && len(s.archive.Ancestors) > 0 }
 
-// supersedes reports whether other was restored from s, and was a drill: it added no
-// record, or s has saved one since the end of other.
-func (s *Snapshot) supersedes(ctx context.Context, other *Snapshot) bool {
+// supersedes reports whether other was restored from s, and has added no record. Later records of s prove
+// nothing: a lost cluster that is powered on again archives the WAL of its database's crash recovery.
+func (s *Snapshot) supersedes(other *Snapshot) bool {
 	fork, isAncestor := other.findInheritedEnd(s)
-	if !isAncestor || s.Last.End.Offset < fork.Offset {
-		return false
-	}
-	return other.Last.End.Offset <= fork.Offset || s.Last.End.Offset > fork.Offset && s.hasRecordAfter(ctx, other.Last.UnixNano)
-}
-
-// hasRecordAfter is false if the store does not show that. Last.UnixNano is no evidence, since a
-// lost cluster that is powered on again ends its segment of old records with a new checkpoint.
-func (s *Snapshot) hasRecordAfter(ctx context.Context, unixNano int64) bool {
-	offset, err := s.FindTime(ctx, unixNano+1)
-	if absent, isAbsent := errors.AsType[*AbsentError](err); isAbsent && absent.Next > 0 {
-		offset, err = absent.Next, nil
-	}
-	return err == nil && offset < s.Last.End.Offset
+	return isAncestor && s.Last.End.Offset >= fork.Offset && other.Last.End.Offset <= fork.Offset
 }
 
 // findInheritedEnd returns the end of the log that s inherited from ancestor.

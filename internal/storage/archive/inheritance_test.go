@@ -122,10 +122,6 @@ func TestLostClusterThatArchivesOldRecordsDoesNotSupersedeItsSuccessor(t *testin
 
 	parent.appendSegments(2, 2, 10)
 	parent.upload(uploader)
-	for _, expiredCount := range []int{1, 7} { // The second also expires the first record after the end of child.
-		parent.expireObjects(store, parent.listSegments()[:expiredCount])
-		snapshot, err := ReadSnapshot(t.Context(), store, Selector{})
-		require.NoError(t, err)
-		require.Equal(t, "cluster after it has saved new records", snapshot.GetCluster(), "cluster")
-	}
+	_, err = ReadSnapshot(t.Context(), store, Selector{}) // A database's crash recovery writes new records without a client.
+	require.ErrorContains(t, err, "choose one with --archive-cluster")
 }

@@ -391,7 +391,8 @@ func TestDrillDoesNotHideItsOrigin(t *testing.T) {
 	parent.appendSegments(3, 2, 10)
 	parent.upload(uploader)
 	delete(store.objects, getIdentityKey("cluster", 0))
-	requireChoice()
+	_, err = ReadSnapshot(t.Context(), store, Selector{})
+	require.ErrorContains(t, err, "choose one with --archive-cluster") // The origin may be a lost cluster that was powered on again.
 	snapshot, err := ReadSnapshot(t.Context(), store, Selector{Cluster: "a-drill"})
 	require.NoError(t, err)
 	require.Equal(t, "omissions", fmt.Sprint(snapshot.ListOmissions()), "[it lacks the 6 records that cluster cluster saved after the restore at offset 12]")
