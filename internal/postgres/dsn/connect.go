@@ -40,8 +40,10 @@ var (
 )
 
 // ConnectPhysical opens a physical replication connection, to which no default of a database or role applies.
+// It gets the warnings of a base backup, whatever the server sets.
 func (h Host) ConnectPhysical(ctx context.Context) (*pgconn.PgConn, error) {
-	return h.connect(ctx, cmp.Or(h.GetDatabase(), ReplicationDatabase), map[string]string{"replication": "true"})
+	settings := map[string]string{"replication": "true", "client_min_messages": "notice"}
+	return h.connect(ctx, cmp.Or(h.GetDatabase(), ReplicationDatabase), settings)
 }
 
 // ConnectSQL opens a connection that takes both SQL and replication commands. It uses none of max_connections.
