@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/units"
 )
+
+// lsnPattern matches a whole LSN. pglogrepl.ParseLSN ignores what follows one.
+var lsnPattern = regexp.MustCompile(`^ *[[:xdigit:]]{1,8}/[[:xdigit:]]{1,8}\s*$`)
 
 // walSourceFlags are the flags with which restore and restore-wal select the WAL.
 type walSourceFlags struct {
@@ -138,14 +142,14 @@ be started, and repeating the command continues the replay.`,
 	stored.addTo(flags)
 	flags.BoolVar(&options.IsStandby, "standby", false, "replay nothing, and leave a hot standby that follows the log")
 	flags.Func("target-time", "keep the commits up to this `time`, which needs a zone", func(text string) (err error) {
-		if options.Target.Time, err = restore.ParseTimestamp(text, nil); err == nil && options.Target.Time.IsZero() { // It would mean no target.
+		if options.Target.Time, err = restore.ParseTargetFlag(text, time.Local); err == nil && options.Target.Time.IsZero() { // It would mean no target.
 			return errors.New("that time is before any commit")
 		}
 		return err
 	})
 	flags.StringVar(&options.Target.Name, "target-name", "", "stop at the restore point with this `name`")
 	flags.Func("target-lsn", "stop after the record at this `LSN`", func(text string) (err error) {
-		if options.Target.LSN, err = pglogrepl.ParseLSN(text); err != nil || options.Target.LSN == 0 {
+		if options.Target.LSN, err = pglogrepl.ParseLSN(text); err != nil || !lsnPattern.MatchString(text) || options.Target.LSN == 0 {
 			return errors.New("expected an LSN such as 0/3000060")
 		}
 		return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/backup"
 	"github.com/epochlog/epochlog/internal/postgres/restore"
+	"github.com/epochlog/epochlog/internal/postgres/walsender"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -57,7 +58,7 @@ func formatStreamURL(command *cobra.Command, hosts []string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	files, parameters := clientContext.TLS, url.Values{"sslmode": {"verify-full"}}
+	files, parameters := clientContext.TLS, url.Values{"sslmode": {"verify-full"}, "options": {walsender.TablespaceCheckOption}}
 	for name, path := range map[string]string{"sslrootcert": files.Authority, "sslcert": files.Certificate, "sslkey": files.Key} {
 		if path, err = filepath.Abs(path); err != nil {
 			return "", err

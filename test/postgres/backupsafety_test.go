@@ -127,3 +127,28 @@ func TestPostgresRecoveryToTheEndOfAnIdleBackupProvesItsLineage(t *testing.T) {
 	}
 	restored.expectOnlyCommits("1")
 }
+
+func TestPostgresStreamingStandbyReplaysNoTablespaceThatIsInUse(t *testing.T) {
+	t.Parallel()
+	f, _ := newArchivingFixture(t)
+	primary, _ := f.startPrimary()
+	f.createBackup("--dsn", primary.dsn)
+	served := f.startFeed(f.issueBundle("reader", "serve", "--host", "127.0.0.1"), "127.0.0.1:0")
+	if status, stdout, stderr := f.runRestore("standby", "--standby", "--stream-from", served.address); status != 0 {
+		t.Fatalf("restore --standby gave status %d: %s%s", status, stdout, stderr)
+	}
+	standby := f.startServer("standby", "wal_retrieve_retry_interval=100ms")
+	standby.getWALReceiverID()
+
+	// A tablespace in place is in the standby's own directory, so the standby goes on, and streams again.
+	primary.execute("ALTER SYSTEM SET allow_in_place_tablespaces = on", "SELECT pg_reload_conf()")
+	primary.awaitCondition("current_setting('allow_in_place_tablespaces')::bool")
+	primary.execute("CREATE TABLESPACE own LOCATION ''", "INSERT INTO commits VALUES (1)")
+	standby.awaitCondition("count(*) = 1 FROM commits")
+	standby.awaitCondition("count(*) = 1 FROM pg_stat_wal_receiver WHERE status = 'streaming' AND latest_end_lsn >= pg_last_wal_replay_lsn()")
+
+	require.NoError(t, os.Mkdir(f.getPath("space"), 0o700))
+	f.grantAccess(f.getPath("space"))
+	primary.execute("CREATE TABLESPACE space LOCATION '" + f.getPath("space") + "'")
+	standby.expectFailure("another database has files in that directory")
+}

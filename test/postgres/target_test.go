@@ -96,6 +96,13 @@ func TestPostgresRestoreWritesToNoDirectoryThatIsInUse(t *testing.T) {
 	restored.expectOnlyCommits("1")
 	f.expectRestoreFailure(1, "another database has files in that directory", "backup", "restored")
 	f.expectRestoreFailure(3, "repeat its --tablespace flags", "backup", "restored", "--tablespace", "1=space")
+	for _, lsn := range []string{"3/1A00 0138", "0/58OOOOO", "1/100000000"} {
+		f.expectRestoreFailure(2, "expected an LSN", "backup", "by-lsn", "--target-lsn", lsn)
+	}
+	if status, stdout, stderr := f.runRestore("backup", "standby", "--standby"); status != 0 {
+		t.Fatalf("restore --standby gave status %d: %s%s", status, stdout, stderr)
+	}
+	f.startServer("standby").expectFailure("another database has files in that directory")
 	primary.expectOnlyCommits("1,2")
 
 	versionDirectories, err := filepath.Glob(f.getPath("space", "PG_*"))

@@ -100,11 +100,14 @@ func restoreFile(ctx context.Context, logClient *client.Client, options Options,
 	// PostgreSQL refuses to open before its target, and reads ahead of it. So such a recovery gets whatever can be read.
 	isTargeted := datadir.IsArchiveRecovery(directory) && hasRecoveryTarget(directory)
 	err := fetchFile(ctx, options, parsed, path, isTargeted, openArchive)
-	if !parsed.IsSegment || !datadir.IsArchiveRecovery(directory) {
+	if !parsed.IsSegment || !datadir.IsRecovering(directory) {
 		return err
 	}
 	if errors.Is(err, errOwnSegment) {
 		_, conflict := findTablespaceConflict(ctx, directory, parsed, filepath.Join(directory, datadir.WALDirectory, parsed.Text), openArchive)
+		if errors.Is(conflict, errRecordIncomplete) {
+			return err
+		}
 		return cmp.Or(conflict, err)
 	} else if err != nil {
 		return err
@@ -113,6 +116,8 @@ func restoreFile(ctx context.Context, logClient *client.Client, options Options,
 	if isTargeted && (errors.Is(err, errTablespaceInUse) || errors.Is(err, errTablespaceInDrill)) {
 		options.Report("The recovery fails unless its target is earlier: %v", err)
 		return zeroFileFrom(path, safeBytes)
+	} else if errors.Is(err, errRecordIncomplete) {
+		return zeroFileFrom(path, safeBytes) // The standby asks for this segment again.
 	}
 	return err
 }

@@ -22,6 +22,8 @@ var (
 	errTablespaceInUse = errors.New("another database has files in that directory, which the replay would overwrite; " +
 		"restore on a host or in a container where it is empty, use a later backup, or empty it if that database is lost")
 	errTablespaceInDrill = errors.New("a drill writes nothing outside its own directory; take a new backup")
+	// errRecordIncomplete reports a record that may create a tablespace, and whose rest a standby would get unchecked with the next segment.
+	errRecordIncomplete = errors.New("the log lacks the rest of the segment's last record")
 )
 
 // findTablespaceConflict fails as checkTablespaceLocation does if the segment at path creates a tablespace,
@@ -53,7 +55,11 @@ func findTablespaceConflict(ctx context.Context, directory string, name walforma
 		wal = append(wal, rest...)
 	}
 	for _, lsn := range candidates {
-		record, _ := format.ParseRecord(start, wal, lsn)
+		record, hasHeader := format.ParseRecord(start, wal, lsn)
+		isCutOff := start+walformat.LSN(len(wal)) == end && (!hasHeader || format.SkipBytes(lsn, record.Length) > end)
+		if isCutOff && datadir.HasFile(directory, datadir.StandbySignalName) {
+			return int64(lsn - start), errRecordIncomplete
+		}
 		if data := format.ParseMainData(start, wal, record); record.RecordType == walformat.TypeCreateTablespace && len(data) > 4 {
 			location, _, isWhole := bytes.Cut(data[4:], []byte{0})
 			if cause := checkTablespaceLocation(directory, string(location)); isWhole && cause != nil {

@@ -1,9 +1,12 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -19,7 +22,12 @@ const (
 )
 
 // zoneHours holds the names of zones that PostgreSQL takes for abbreviations, and so without daylight saving time.
-var zoneHours = map[string]int{"UTC": 0, "GMT": 0, "Z": 0, "WET": 0, "CET": 1, "MET": 1, "EET": 2, "EST": -5, "MST": -7, "HST": -10}
+// It omits those that stand for several offsets, such as CST, IST and PST.
+var zoneHours = map[string]int{
+	"UTC": 0, "GMT": 0, "Z": 0, "WET": 0, "WEST": 1, "BST": 1, "CET": 1, "CEST": 2, "MET": 1, "MEST": 2, "EET": 2, "EEST": 3,
+	"EST": -5, "EDT": -4, "MST": -7, "MDT": -6, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10,
+	"SAST": 2, "MSK": 3, "HKT": 8, "AWST": 8, "JST": 9, "KST": 9, "AEST": 10, "AEDT": 11, "NZST": 12, "NZDT": 13,
+}
 
 var (
 	// targetTimePattern matches a date, a clock time, AM or PM, a year that follows the clock time, and the zone.
@@ -72,6 +80,40 @@ func parseTargetTime(text string, location *time.Location) (earliest, latest tim
 	}
 	inUTC, err := ParseTimestamp(text, time.UTC)
 	return inUTC.Add(-maxZoneOffset), inUTC.Add(maxZoneOffset), err
+}
+
+// ParseTargetFlag reads the value of --target-time, which must denote exactly one time.
+// local resolves an abbreviation that stands for several offsets, if it uses that at the time.
+func ParseTargetFlag(text string, local *time.Location) (time.Time, error) {
+	normalized := normalizeTargetTime(text)
+	parsed, formatErr := ParseTimestamp(normalized, nil)
+	index := strings.LastIndexByte(normalized, ' ')
+	if formatErr == nil {
+		return parsed, nil
+	} else if _, formatErr = ParseTimestamp(text, nil); index < 0 {
+		return time.Time{}, formatErr
+	}
+	clock, name := normalized[:index], normalized[index+1:]
+	wallTime, err := time.Parse("2006-01-02 15:04:05", clock)
+	if err != nil {
+		return time.Time{}, formatErr
+	} else if posixZonePattern.MatchString(name) {
+		return time.Time{}, fmt.Errorf("PostgreSQL counts the offset of %.32q westward, and most others eastward; write only the offset, such as +01", name)
+	}
+	zone := findZone(name)
+	var matches []time.Time
+	for _, distance := range []time.Duration{-maxZoneOffset, maxZoneOffset} { // Each gives one side of a change of the offset.
+		abbreviation, offset := wallTime.Add(distance).In(cmp.Or(zone, local)).Zone()
+		candidate := wallTime.Add(-time.Duration(offset) * time.Second)
+		_, actualOffset := candidate.In(cmp.Or(zone, local)).Zone()
+		if actualOffset == offset && (zone != nil || strings.EqualFold(abbreviation, name)) && !slices.Contains(matches, candidate) {
+			matches = append(matches, candidate)
+		}
+	}
+	if len(matches) != 1 {
+		return time.Time{}, fmt.Errorf("%.32q has no unique offset at %s; write the offset instead, such as +01", name, clock)
+	}
+	return matches[0], nil
 }
 
 // findZone returns nil if it does not know what PostgreSQL takes name for.

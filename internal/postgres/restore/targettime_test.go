@@ -22,3 +22,24 @@ func TestParseTargetTimeKnowsZoneNames(t *testing.T) {
 		require.Equal(t, text, [2]time.Duration{expected.Sub(earliest), latest.Sub(expected)}, [2]time.Duration{uncertainty, uncertainty})
 	}
 }
+
+func TestParseTargetFlagAcceptsOnlyAUniqueTime(t *testing.T) {
+	chicago, err := time.LoadLocation("America/Chicago")
+	require.NoError(t, err)
+	for _, text := range []string{
+		"2027-07-01 10:00:00.916 CEST", "2027-07-01 09:00:00.916 CET", "2027-07-01 10:00:00.916 Europe/Berlin", "2027-07-01 09:00:00.916+1",
+		"Thu Jul  1 08:00:00.916 UTC 2027", "2027-07-01T08:00:00.916Z", "2027-07-01 13:30:00.916+05:30", "2027-07-01 03:00:00.916 CDT",
+	} {
+		parsed, err := ParseTargetFlag(text, chicago)
+		require.NoError(t, err)
+		require.Equal(t, text, parsed.UTC(), time.Date(2027, time.July, 1, 8, 0, 0, 916e6, time.UTC))
+	}
+	for text, expectedError := range map[string]string{
+		"2027-07-01 08:00:00": "not a time with a zone", "2027-07-01": "not a time with a zone", "2027-07-01 08:00:00+01 CET": "not a time with a zone",
+		"2027-07-01 08:00:00 IST": "no unique offset", "2027-07-01 08:00:00 CST": "no unique offset", "2027-07-01 08:00:00 UTC+3": "westward",
+		"2027-10-31 02:30:00 Europe/Berlin": "no unique offset", "2027-03-28 02:30:00 Europe/Berlin": "no unique offset",
+	} {
+		_, err := ParseTargetFlag(text, chicago)
+		require.ErrorContains(t, err, expectedError)
+	}
+}

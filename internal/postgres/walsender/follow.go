@@ -37,8 +37,9 @@ func (s *stream) sendWAL(ctx context.Context) error {
 			lastServed = time.Now()
 		}
 		_, isSendError := errors.AsType[sendError](err)
+		_, isRefusal := errors.AsType[*sqlError](err)
 		switch {
-		case err == nil || isSendError:
+		case err == nil || isSendError || isRefusal:
 			return err
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -97,6 +98,9 @@ func (s *stream) sendRecords(ctx context.Context, reader *client.Reader) error {
 			s.appendTime = record.Time
 		}
 		wal, err := s.decoder.Decode(record)
+		if refusal := s.checkTablespaces(ctx, wal); refusal != nil {
+			return refusal
+		}
 		s.cursor, s.wal = record.GetCursor(), append(s.wal, wal...)
 		isSkipping := err == nil && !s.decoder.IsFinished() && s.decoder.GetNeededOffset() > record.Offset+1
 		if isSkipping {

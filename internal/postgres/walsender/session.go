@@ -66,6 +66,8 @@ type session struct {
 	node string
 	// applicationName and peerHost name the replica in `status`.
 	applicationName, peerHost string
+	// checksTablespaces is true if the replica has sent TablespaceCheckOption.
+	checksTablespaces bool
 
 	sendMutex sync.Mutex
 	output    []byte

@@ -52,6 +52,7 @@ func (s *session) start(ctx context.Context, socket net.Conn) error {
 		return newError(stateProtocolViolation, "expected a startup message, received %T with error %v", received, err)
 	}
 	s.applicationName = startup.Parameters["application_name"]
+	s.checksTablespaces = strings.Contains(startup.Parameters["options"], TablespaceCheckOption)
 	s.logger = s.logger.With("certificate", peer.Name, "application_name", s.applicationName)
 	if err := s.admitPeer(ctx, socket, &peer, startup.Parameters["replication"]); err != nil {
 		if failure, isFound := errors.AsType[*sqlError](err); isFound && failure.state == stateInvalidAuthorization {

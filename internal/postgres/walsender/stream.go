@@ -49,6 +49,9 @@ type stream struct {
 	// lastReply is when the replica was last heard, as a time.Duration since startTime.
 	startTime time.Time
 	lastReply atomic.Int64
+	// replayedLSN is that of the replica's last status, or 0 before the first. pings asks for a keepalive.
+	replayedLSN atomic.Uint64
+	pings       chan struct{}
 }
 
 // run streams until either side ends the COPY, and returns the replies that
@@ -79,13 +82,14 @@ func (s *stream) copyBoth(ctx context.Context) error {
 	defer s.streams.Delete(s)
 	sendCtx, stopSending := context.WithCancel(ctx)
 	defer stopSending()
-	sendResult, receiveResult, pings := make(chan error, 1), make(chan error, 1), make(chan struct{}, 1)
+	sendResult, receiveResult := make(chan error, 1), make(chan error, 1)
+	s.pings = make(chan struct{}, 1)
 	go func() { sendResult <- s.sendWAL(sendCtx) }()
 	go func() {
-		receiveResult <- s.receiveReplies(pings)
+		receiveResult <- s.receiveReplies()
 		stopSending()
 	}()
-	if err := s.sendKeepalives(pings, sendResult); err != nil && !errors.Is(err, context.Canceled) {
+	if err := s.sendKeepalives(sendResult); err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
 	// The replica's result explains a stream that it stopped, and ends any other.
@@ -104,7 +108,7 @@ func (s *stream) copyBoth(ctx context.Context) error {
 }
 
 // sendKeepalives returns the value from sendResult, or an earlier failure.
-func (s *stream) sendKeepalives(pings <-chan struct{}, sendResult <-chan error) error {
+func (s *stream) sendKeepalives(sendResult <-chan error) error {
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	for {
@@ -112,14 +116,14 @@ func (s *stream) sendKeepalives(pings <-chan struct{}, sendResult <-chan error) 
 		case err := <-sendResult:
 			return err
 		case <-ticker.C:
-		case <-pings:
+		case <-s.pings:
 		}
 		silence := time.Since(s.startTime) - time.Duration(s.lastReply.Load())
 		if silence >= replicaTimeout {
 			return newError(stateProtocolViolation, "the replica sent nothing for %s", replicaTimeout)
 		}
 		requestsReply := byte(0)
-		if silence >= replicaTimeout/2 {
+		if silence >= replicaTimeout/2 || s.checksTablespaces && s.replayedLSN.Load() == 0 {
 			requestsReply = 1
 		}
 		keepalive := appendHeader(nil, pglogrepl.PrimaryKeepaliveMessageByteID, s.sentEnd.Load())
@@ -153,7 +157,7 @@ func (s *stream) flushWAL() error {
 }
 
 // receiveReplies returns nil when the replica ends the COPY.
-func (s *stream) receiveReplies(pings chan<- struct{}) error {
+func (s *stream) receiveReplies() error {
 	for hasWarned := false; ; s.lastReply.Store(int64(time.Since(s.startTime))) {
 		received, err := s.receive()
 		if _, isDone := received.(*pgproto3.CopyDone); isDone || err != nil {
@@ -164,9 +168,10 @@ func (s *stream) receiveReplies(pings chan<- struct{}) error {
 		case !ok:
 			return newError(stateProtocolViolation, "received %T, expected a status update or the end of the COPY", received)
 		case len(reply.Data) >= statusBytes && reply.Data[0] == statusByteID:
-			s.lag.noteReplayed(binary.BigEndian.Uint64(reply.Data[statusReplayIndex:]))
+			s.replayedLSN.Store(binary.BigEndian.Uint64(reply.Data[statusReplayIndex:]))
+			s.lag.noteReplayed(s.replayedLSN.Load())
 			if reply.Data[statusBytes-1] != 0 {
-				wait.Notify(pings)
+				wait.Notify(s.pings)
 			}
 		case len(reply.Data) >= feedbackBytes && reply.Data[0] == feedbackByteID:
 			// A replica without the setting sends one message, whose xmin is 0.
