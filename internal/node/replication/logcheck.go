@@ -39,12 +39,18 @@ func (p *primary) checkStandbyLog(now time.Time, s *standby, attached *wire.Atta
 	link, isPrefix := s.link, false
 	p.node.startDiskRequest(&DiskRequest{
 		Kind: DiskRead, IsUrgent: true,
-		run: func(disk *Disk) error {
-			isPrefix = mayBePrefix(disk.Log, end)
-			return nil
+		run: func(disk *Disk) (err error) {
+			isPrefix, err = mayBePrefix(disk.Log, end)
+			return err
 		},
-		complete: func(now time.Time, _ error) {
-			if !link.isClosed {
+		complete: func(now time.Time, err error) {
+			switch {
+			case link.isClosed:
+			case err != nil:
+				p.node.logger.Warn("cannot compare the log of a standby with this one", "standby", s.member.Name, "error", err)
+				s.unchecked, s.uncheckedLink = nil, nil
+				s.disconnect(now, err)
+			default:
 				p.finishLogCheck(now, s, end, isPrefix)
 			}
 		},
@@ -53,13 +59,19 @@ func (p *primary) checkStandbyLog(now time.Time, s *standby, attached *wire.Atta
 
 // mayBePrefix is also true if log is released or damaged at end. The standby then gets no
 // log to extend its own, or is needed for the repair, and both verify the chain themselves.
-func mayBePrefix(log *wal.Log, end wire.LogEnd) bool {
+// Any other failure of the read proves nothing, and is returned.
+func mayBePrefix(log *wal.Log, end wire.LogEnd) (bool, error) {
 	batch, err := log.Read(nil, end.Position, math.MaxUint64, 1)
-	if err != nil {
-		return !errors.Is(err, wal.ErrOutOfRange)
+	switch {
+	case errors.Is(err, wal.ErrReleased), errors.Is(err, wal.ErrDamaged):
+		return true, nil
+	case errors.Is(err, wal.ErrOutOfRange):
+		return false, nil
+	case err != nil:
+		return false, err
 	}
 	next, err := record.ParseHeader(batch)
-	return err != nil || next.Start == end.Point && next.PreviousChecksum == end.Checksum
+	return err == nil && next.Start == end.Point && next.PreviousChecksum == end.Checksum, err
 }
 
 func (p *primary) finishLogCheck(now time.Time, s *standby, end wire.LogEnd, isPrefix bool) {
