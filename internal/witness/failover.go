@@ -311,7 +311,11 @@ func (c *Core) attemptRecovery(active *round, change topology.Change) blocker {
 	current := c.replica.findConfiguration(active.log)
 	c.widenRound(active)
 	change.Kind = topology.KindRecover
-	if _, err := current.ChooseBestLog(change.Kind, change.Evidence); err != nil {
+	best, err := current.ChooseBestLog(change.Kind, change.Evidence)
+	if err == nil {
+		err = current.CheckEmptyLog(best, change.Evidence)
+	}
+	if err != nil {
 		found := blocker{description: "no primary can be appointed: " + err.Error()}
 		if _, err := current.ChooseBestLog(topology.KindTrustDisks, change.Evidence); err == nil {
 			found.command = commandTrustDisks

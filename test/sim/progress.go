@@ -116,7 +116,9 @@ func (s *simulation) superviseCluster() {
 func (s *logSimulation) superviseLog() {
 	newest := s.getNewest()
 	s.replaceMembers(s.drawRunningWitness())
-	s.repeatOverride(s.drawRunningWitness())
+	target := s.drawRunningWitness()
+	s.repeatOverride(target)
+	s.confirmEmptyLog(target)
 	s.liftWriterFence()
 	if s.now > s.faultsEndAt+10*time.Second { // A repair from a peer comes first.
 		s.confirmUnsavedDamage(func(h *host) bool {
@@ -166,6 +168,17 @@ func (s *logSimulation) repeatOverride(target *host) {
 		s.submitChange(target, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: s.getNewest().Epoch})
 	}
 }
+
+// confirmEmptyLog ends the wait beside an emptied disk, if nothing was ever saved.
+func (s *logSimulation) confirmEmptyLog(target *host) {
+	if s.getNewestTimeline().getTip() == nil && strings.Contains(s.getWitnessStatus(target).WaitingFor, waitingForEmptyLog) {
+		s.count("empty log needed trust_disks")
+		s.submitChange(target, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: s.getNewest().Epoch})
+	}
+}
+
+// waitingForEmptyLog is part of the witnesses' reason for that wait.
+const waitingForEmptyLog = "has no log either"
 
 // handOverWindows follows the advice for a retiring replica whose window no other replica keeps.
 func (s *logSimulation) handOverWindows(target *host) {
