@@ -20,3 +20,10 @@
 
 **Now under "Limits".** An independent model tester checked the argument against the code, and corrected three claims of the first wording. The window is about a second, not at most one, since the saved point waits for queued
 disk requests. A mark written at once would shrink it to about one flush, so its existence is inherent and its length is a choice. And a second flush doubles the disk's time, not the whole latency.
+
+**The idle mark.** A primary now writes a mark at its first tick after 10 ms without a flush, or 20 flush times if that is longer. Ticks of an idle primary are 60 ms apart, so the window is 10 to 70 ms instead of a second.
+Standbys keep the second: the primary's mark alone makes its log the longest, and damaged, so the witnesses wait for a repair. A kill directly after the acknowledgement still loses the flush.
+It costs one more write of the primary's journal for each append that is followed by such a pause. `TestSharedJournalIsTheOnlyFlushOfAQuietLog` now counts two syncs for each.
+`TestDamageToTheLastFlushOfAnIdlePrimaryIsNoTornTail` shows the mark.
+
+**Also rejected.** To take an invalid page for damage whenever the kernel has not rebooted. It would cover a kill, but not the power cut that makes damage likely, and a disk can lose power while its host runs.

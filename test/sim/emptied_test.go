@@ -47,7 +47,7 @@ func (d *diskLog) readStoredEpoch() ids.Epoch {
 	return 0
 }
 
-// The write of its appointment fails, and n1 restarts before the retry, with every saved record.
+// The write of its appointment fails, and n1 restarts before the retry.
 func TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(seed uint64) *violation {
@@ -62,8 +62,9 @@ func TestNewPrimaryWhoseStateWriteFailedIsAppointedAfterARestart(t *testing.T) {
 			primary := c.listHosts(kindNode)[0]
 			c.waitFor("n1 has stored a configuration", func() bool { return c.getDisk(primary).readStoredEpoch() > 0 })
 			primary.process.refusesMetadata = true
-			c.waitForWrites()
-			c.runFor(500 * time.Millisecond) // The witnesses learn a saved offset. The retry follows the failure by 1 s.
+			c.waitFor("a write of the metadata has failed", func() bool { return primary.process.hasSeenIOError })
+			c.runFor(500 * time.Millisecond) // The retry follows the failure by 1 s.
+			c.require(c.lastSavedCall == nil, "an append was saved in a term that the primary has not stored")
 			c.require(primary.process.hasSeenIOError && c.getDisk(primary).readStoredEpoch() == 1, "no write of the metadata has failed, or a retry has succeeded")
 			primary.killProcess()
 			primary.startProcess()
@@ -90,6 +91,37 @@ func TestEmptiedOnlyMemberDoesNotStartTheLogAgain(t *testing.T) {
 			c.waitForWrites()
 			term := c.getNewest().Term
 			restartEmpty(primary)
+			heal()
+			c.runFor(5 * time.Second)
+			c.requireTerm(term)
+			c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+			c.waitForWrites()
+		})
+	})
+}
+
+// The witnesses know no saved offset, and the image has the ID of the disk that the commit set names.
+func TestImageFromBeforeTheFirstFlushDoesNotStartTheLogAgain(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) *violation {
+		c := newScenario(seed)
+		return c.catchViolation(func() {
+			chosen := newReferenceParameters()
+			useSteadyLoad(&chosen)
+			chosen.nodeSites = []int{0, 0, 0}
+			c.startCluster(chosen)
+			c.witnesses = c.listHosts(kindWitness)
+			nodes := c.listHosts(kindNode)
+			c.waitFor("n3 has stored a configuration", func() bool { return c.getDisk(nodes[2]).readStoredEpoch() > 0 })
+			nodes[2].saveImage()
+			c.require(c.getDisk(nodes[2]).durable == nil, "the image has log")
+			c.waitForWrites()
+			heal := c.partitionHosts(nodes, c.witnesses)
+			term := c.getNewest().Term
+			applyToEach(nodes, (*host).killProcess)
+			nodes[2].restoreImage(0)
+			nodes[2].startProcess()
+			applyToEach(nodes[:2], restartEmpty)
 			heal()
 			c.runFor(5 * time.Second)
 			c.requireTerm(term)

@@ -125,8 +125,11 @@ func (s *Storage) prepareIdentity(boot ids.BootID, entry *opening) (err error) {
 	if entry.Identity, err = s.Identities.GetIdentity(entry.ID); err != nil {
 		return err
 	}
-	if listError != nil || hasFiles || entry.Identity.Member == 0 {
+	if listError != nil || entry.Identity.Member == 0 {
 		return listError
+	}
+	if hasFiles { // The replica takes this identity for stored, and its predecessor may have failed to store it.
+		return s.Store.GetMetadata().RepeatFailedCommit()
 	}
 	entry.isEmptied, entry.Identity.Disk = true, ids.DiskID(fmt.Sprintf("%s.%d", boot, entry.incarnation))
 	return s.Identities.StoreIdentity(entry.ID, entry.Identity)

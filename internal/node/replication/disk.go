@@ -172,6 +172,8 @@ type diskState struct {
 	identityStartedAt, identityRetryAt time.Time
 	// identityError is the result of the last attempt.
 	identityError error
+	// roleRefusedSince is zero unless commits wait for a role whose storage has failed.
+	roleRefusedSince time.Time
 
 	isRecordingSaved bool
 	savedStorage     timer
@@ -180,6 +182,8 @@ type diskState struct {
 	journaledAt    time.Time
 	// isMarkRequested is true while the saved point waits for a journal write.
 	isMarkRequested bool
+	// idleMarkPoint is the saved point for which requestIdleMark last did so.
+	idleMarkPoint ids.Point
 }
 
 // HasDiskRequests reports whether a request has not completed. A stopped node starts no other.

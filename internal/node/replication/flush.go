@@ -9,7 +9,9 @@ import (
 
 	"github.com/epochlog/epochlog/internal/node/admission"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -62,8 +64,14 @@ func (n *Node) startDiskWork(now time.Time) {
 		d.identityStartedAt = now
 		n.startDiskRequest(n.newIdentityRequest())
 	}
+	isStoringRole := n.isStoringRole()
+	if !isStoringRole || d.identityError == nil {
+		d.roleRefusedSince = time.Time{}
+	} else if d.roleRefusedSince.IsZero() {
+		d.roleRefusedSince = now
+	}
 	switch isJournalIdle := d.journal.Journal == nil; {
-	case n.halted || n.isStoringRole():
+	case n.halted || isStoringRole:
 	case len(d.queue) > 0 && !d.isRecordingSaved: // A discard may remove the point that is being recorded.
 		if d.write == nil && isJournalIdle {
 			n.startWrite(now, d.queue[0])
@@ -77,10 +85,36 @@ func (n *Node) startDiskWork(now time.Time) {
 	}
 }
 
-// isStoringRole is true until the node has stored its member ID and roleEpoch, unless its disk refuses that.
+// isStoringRole is true until the node has stored its member ID and roleEpoch. If its disk refuses that, a node that
+// no commit waits for goes on. So does one on a full disk up to the term's start marker, which reads need.
 func (n *Node) isStoringRole() bool {
 	d := &n.disk
-	return d.identityRetryAt.IsZero() && (d.storedIdentity.getEpoch() < d.roleEpoch || d.storedIdentity.Member != n.identity.Member)
+	if d.storedIdentity.getEpoch() >= d.roleEpoch && d.storedIdentity.Member == n.identity.Member {
+		return false
+	}
+	if d.identityError == nil {
+		return true
+	}
+	isAwaited := n.IsAwaited() || n.member != nil && n.GetConfiguration().IsInCommitSet(n.member.ID)
+	return isAwaited && (!vfs.IsNoSpace(d.identityError) || n.hasUnflushedEntries())
+}
+
+// hasUnflushedEntries reports whether a flush would store log that follows the start marker of the last term.
+func (n *Node) hasUnflushedEntries() bool {
+	state := n.log.GetState()
+	from := state.Durable.Position
+	if len(state.Terms) > 0 {
+		from = max(from, state.Terms[len(state.Terms)-1].Start.Position+record.HeaderSize)
+	}
+	return state.End.Position > from || n.primary != nil && !n.primary.sequencer.isBatchEmpty()
+}
+
+// getRoleRefusalDuration returns how long the disk has refused a role for which commits wait.
+func (n *Node) getRoleRefusalDuration(now time.Time) time.Duration {
+	if since := n.disk.roleRefusedSince; !since.IsZero() {
+		return now.Sub(since)
+	}
+	return 0
 }
 
 // isRoleChange reports whether next changes who must flush a write. Witnesses that have lost their disks
@@ -251,6 +285,8 @@ func (n *Node) getUnflushedBytes() int64 {
 // getWriteDuration returns how long log has waited for the disk's current write.
 func (n *Node) getWriteDuration(now time.Time) time.Duration {
 	switch d := &n.disk; {
+	case !d.roleRefusedSince.IsZero():
+		return n.getRoleRefusalDuration(now)
 	case d.journal.Journal != nil:
 		return now.Sub(d.flushStartedAt)
 	case d.write != nil && (d.write.Kind != DiskStore || d.isFlushBlocked):
@@ -265,8 +301,8 @@ func (n *Node) getWriteDuration(now time.Time) time.Duration {
 // getOldestWriteDuration is getWriteDuration for any write, since a disk may hang in one that nothing waits for yet.
 // A request may take many flushes, and wait for those of others, so only the time without progress counts.
 func (n *Node) getOldestWriteDuration(now time.Time) (duration time.Duration) {
-	if n.log.GetDiskProgress() != n.disk.progressCount {
-		return 0
+	if refused := n.getRoleRefusalDuration(now); refused > 0 || n.log.GetDiskProgress() != n.disk.progressCount {
+		return refused
 	}
 	if d := &n.disk; d.write != nil {
 		duration = now.Sub(d.writeStartedAt)

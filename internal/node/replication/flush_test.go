@@ -1,11 +1,14 @@
 package replication
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -85,4 +88,25 @@ func TestFailedStoreHaltsTheNode(t *testing.T) {
 	f.now = f.now.Add(lazyFlushInterval)
 	f.completeRequest(f.takeRequest(DiskStore), syscall.EIO)
 	require.ErrorIs(t, f.node.ready.Halt, syscall.EIO)
+}
+
+func TestFullDiskThatRefusesATermTakesNoAppendInIt(t *testing.T) {
+	f := newJournalFixture(t)
+	f.memory.SetFault(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationWrite && strings.Contains(path, wal.MetadataName) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	f.renewTerm()
+	f.runMaintenance()
+	require.Equal(t, "unflushed bytes of the start marker", f.node.getUnflushedBytes(), 0)
+	request := f.newRequest("record")
+	f.node.Submit(f.now, &request)
+	f.runMaintenance()
+	require.Equal(t, "the result before the term is stored", f.result, nil)
+
+	f.memory.SetFault(nil)
+	f.runFor(identityRetryDelay)
+	require.Equal(t, "the result", f.result.Code, wire.CodeOK)
 }

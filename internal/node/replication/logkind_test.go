@@ -110,7 +110,7 @@ func (f *kindFixture) commitProposal(expected topology.LogKind) {
 	}
 }
 
-func (f *kindFixture) expectAppend(kind topology.LogKind, data string, expected wire.Code) {
+func (f *kindFixture) newRequest(data string) Request {
 	f.t.Helper()
 	payload := record.Payload(nil).AppendRecord([]byte(data))
 	request, refusal := NewRequest(wire.Append{
@@ -120,6 +120,12 @@ func (f *kindFixture) expectAppend(kind topology.LogKind, data string, expected 
 	if refusal != nil {
 		f.t.Fatal(refusal)
 	}
+	return request
+}
+
+func (f *kindFixture) expectAppend(kind topology.LogKind, data string, expected wire.Code) {
+	f.t.Helper()
+	request := f.newRequest(data)
 	request.LogKind, f.result = kind, nil
 	f.node.Submit(f.now, &request)
 	if f.runMaintenance(); f.result == nil || f.result.Code != expected {

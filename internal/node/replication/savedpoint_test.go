@@ -53,7 +53,7 @@ func TestSharedJournalIsTheOnlyFlushOfAQuietLog(t *testing.T) {
 			f.expectAppend("", "record", wire.CodeOK)
 		}
 	})
-	require.Equal(t, "syncs", counts, map[string]int{"/data/log/journal": appendCount})
+	require.Equal(t, "syncs", counts, map[string]int{"/data/log/journal": 2 * appendCount}) // Each append, and its idle mark.
 
 	f.runFor(3 * time.Second)
 	state := f.log.GetState()
@@ -78,4 +78,29 @@ func TestDamageToASharedJournalIsNoTornTailAfterASecond(t *testing.T) {
 	from, to, _ := recovered.GetDamage()
 	require.Equal(t, "damage", wal.Range{From: from, To: to}, wal.Range{From: state.Stored.Position, To: state.End.Position})
 	require.Equal(t, "saved point", recovered.GetSaved(), state.End)
+}
+
+func TestDamageToTheLastFlushOfAnIdlePrimaryIsNoTornTail(t *testing.T) {
+	for name, newFixture := range map[string]func(*testing.T) *kindFixture{"own journal": newJournalFixture, "shared journal": newSharedJournalFixture} {
+		f := newFixture(t)
+		f.configuration.Policy.SegmentBytes = 1 << 20
+		f.renewTerm()
+		f.node.savedPointInterval = time.Hour
+		f.runFor(maintenanceInterval)
+		request := f.newRequest("the last record")
+		f.node.Submit(f.now, &request)
+		f.handleReady()
+		content, err := vfs.ReadFile(f.memory, "/data/log/journal")
+		require.NoError(t, err)
+		f.now = f.now.Add(idleMarkDelay)
+		f.node.Tick(f.now)
+		f.handleReady()
+
+		require.NoError(t, f.memory.MarkUnreadable("/data/log/journal", int64(bytes.Index(content, []byte("the last record")))))
+		f.memory.Crash()
+		recovered, err := wal.Open(wal.Options{FS: f.memory, Directory: "/data"})
+		require.NoError(t, err)
+		_, to, _ := recovered.GetDamage()
+		require.Equal(t, "the end of the damage with an "+name, to, f.log.GetState().End.Position)
+	}
 }

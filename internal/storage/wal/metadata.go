@@ -77,7 +77,9 @@ type Metadata struct {
 	// values includes the changes in unwritten, which no write has taken yet.
 	values, unwritten        MetadataValues
 	changeCount, storedCount uint64
-	isWriting                bool
+	// failedCount is the changeCount at the end of the last write that failed.
+	failedCount uint64
+	isWriting   bool
 	// writeEnded releases all callers that a write has covered at once. Behind a mutex, they would wait for the next write too.
 	writeEnded sync.Cond
 }
@@ -212,7 +214,9 @@ func (m *Metadata) Commit(changes MetadataValues) error {
 	m.mutex.Unlock()
 	defer func() {
 		m.mutex.Lock()
-		m.isWriting = false
+		if m.isWriting = false; m.storedCount < ownCount {
+			m.failedCount = m.changeCount
+		}
 		m.writeEnded.Broadcast()
 	}()
 	if m.fileBytes > 0 && m.appendChanges() {
@@ -220,6 +224,17 @@ func (m *Metadata) Commit(changes MetadataValues) error {
 	}
 	m.fileBytes = 0
 	return m.replaceFile()
+}
+
+// RepeatFailedCommit makes every value durable that GetValue returns. It writes only if the last write has failed.
+func (m *Metadata) RepeatFailedCommit() error {
+	m.mutex.Lock()
+	hasFailed := m.failedCount > m.storedCount
+	m.mutex.Unlock()
+	if !hasFailed {
+		return nil
+	}
+	return m.Commit(nil)
 }
 
 // appendChanges reports whether it succeeded. If not, replaceFile either succeeds or finds the same fault.
