@@ -64,7 +64,7 @@ func addGrantFlags(command *cobra.Command, kind topology.Kind, defaultPattern, d
 			}
 			change.Grants = append(change.Grants, grant)
 		}
-		if err := checkGrantedRoles(command, change); err != nil {
+		if err := checkGrantedRoles(command, client, change); err != nil {
 			return withExitStatus(exitRefused, err)
 		}
 		return flags.runChange(command, client, change, nil)
@@ -72,28 +72,36 @@ func addGrantFlags(command *cobra.Command, kind topology.Kind, defaultPattern, d
 	return command
 }
 
-// checkGrantedRoles refuses a change that would have no effect on the listed certificates of a name.
-// Only the cluster directory has that list; the servers apply the role to each request.
-func checkGrantedRoles(command *cobra.Command, change topology.Change) error {
-	issuer, err := openIssuer(command)
-	if err != nil {
-		return nil //nolint:nilerr // This context has no cluster directory.
-	}
+// checkGrantedRoles refuses a change that would have no effect on the known certificates of a name: those in the cluster
+// directory, if the context has one, and those that the servers have seen. The servers apply the role to each request.
+func checkGrantedRoles(command *cobra.Command, client *admin.Client, change topology.Change) error {
+	rolesByName := client.FindRolesInUse(command.Context())
+	issuer, issuerErr := openIssuer(command)
 	for _, grant := range change.Grants {
-		bundles := issuer.ListBundlesNamed(grant.Name)
+		roles := rolesByName[grant.Name]
+		if issuerErr == nil {
+			for _, bundle := range issuer.ListBundlesNamed(grant.Name) {
+				roles = append(roles, bundle.Role)
+			}
+		}
 		var roleRights topology.Rights
-		for _, bundle := range bundles {
-			if bundle.Role != pki.RoleAdmin {
-				roleRights |= access.GetRoleRights(bundle.Role)
+		for _, role := range roles {
+			if role != pki.RoleAdmin {
+				roleRights |= access.GetRoleRights(role)
 			}
 		}
 		switch excess := grant.Rights &^ roleRights; {
-		case len(bundles) == 0:
+		case len(roles) == 0 && issuerErr == nil:
 			printProgress(command, "Warning: `epochlog cert list` has no bundle named %s; check the spelling.", grant.Name)
+		case len(roles) == 0:
 		case roleRights == 0:
 			return fmt.Errorf("%s has role admin, which reaches every log; to end that, run `epochlog cert revoke %[1]s`", grant.Name)
-		case excess != 0 && change.Kind == topology.KindGrantAccess:
-			return fmt.Errorf("%s has role %s, and a grant cannot exceed that: %s needs role writer", grant.Name, bundles[0].Role, excess)
+		case slices.Contains(roles, pki.RoleAdmin):
+			printProgress(command, "Warning: another certificate named %s has role admin, and reaches every log whatever its grants.", grant.Name)
+		case excess != 0 && change.Kind == topology.KindGrantAccess && issuerErr == nil: // Otherwise a writer's may be unseen.
+			return fmt.Errorf("%s has role %s, and a grant cannot exceed that: %s needs role writer", grant.Name, roles[0], excess)
+		case excess == grant.Rights && change.Kind == topology.KindRevokeAccess && !slices.Contains(roles, pki.RoleReader):
+			return fmt.Errorf("%s has role %s, which has no right %s; to limit the logs that it sees, grant it read on those", grant.Name, roles[0], excess)
 		}
 	}
 	return nil
@@ -131,6 +139,9 @@ func newAccessListCommand() *cobra.Command {
 				rows = append(rows, []string{name, "-", "none"})
 			}
 			writeTable(output, rows)
+			if len(list.WithoutAccess) > 0 {
+				printProgress(command, "Note: %s.", admin.AdminGrantNote)
+			}
 		})
 	})
 	return command

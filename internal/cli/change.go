@@ -193,7 +193,8 @@ func (f *changeFlags) isAwaited(change topology.Change, outcome *admin.Outcome) 
 	growsCommitSet := change.Key == "sync_standbys" && len(outcome.Configuration.CommitSet) <= outcome.Configuration.Policy.SyncStandbys
 	retiresArchive := change.Key == "archive_url" && outcome.Configuration.Archive.RetiringEpoch != 0
 	spansSites := change.Key == "sync_sites" && outcome.Configuration.Policy.SyncSites > 1
-	return f.wait || isAwaitedByDefault(change.Kind) || growsCommitSet || spansSites || retiresArchive
+	return f.wait || isAwaitedByDefault(change.Kind) || growsCommitSet || spansSites || retiresArchive ||
+		admin.RevokesActiveName(change, outcome.Configuration)
 }
 
 // describeLogPrefix starts a line about a change, since the environment may have chosen its log.

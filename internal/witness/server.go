@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/network/audit"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -198,7 +199,11 @@ func (s *Server) Submit(ctx context.Context, request Request) (Result, error) {
 
 // SubmitAll is Submit for many requests, which share Raft entries. Each succeeds or fails by itself.
 // A creation must follow its dry run, which waits for a pending deletion of that name.
+// No change is committed once the access.Requirement of ctx has ceased to hold.
 func (s *Server) SubmitAll(ctx context.Context, requests []Request) []Outcome {
+	for index := range requests {
+		requests[index].requirement = access.FindRequirement(ctx)
+	}
 	outcomes := s.decideRequests(ctx, requests)
 	for index := range outcomes {
 		outcomes[index] = s.delayOutcome(ctx, &requests[index], outcomes[index])

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -39,6 +40,9 @@ type Request struct {
 	DefersTrims bool `json:"defers_trims,omitempty"`
 	// PlannedLogCount, in a creation, counts against topology.MaxLogCount: the caller's earlier dry runs have planned that many logs.
 	PlannedLogCount int `json:"planned_log_count,omitempty"`
+
+	// requirement, if set, must hold under the cluster's record with which the change is committed.
+	requirement *access.Requirement
 }
 
 // Result is the effect that a request had or, for a dry run, would have.
@@ -59,7 +63,7 @@ type Result struct {
 	GivesUpEpochs bool `json:"gives_up_epochs,omitempty"`
 }
 
-// Outcome is the answer to one Request. Err is a *topology.RefusalError, or matches ErrUnknownLog,
+// Outcome is the answer to one Request. Err is a *topology.RefusalError, the *wire.Error of an access.Requirement, or matches ErrUnknownLog,
 // ErrUnavailable or ErrOutcomeUnknown.
 type Outcome struct {
 	Result Result
@@ -307,8 +311,12 @@ func (c *Core) decideSubmission(pending *submission) {
 	c.forwardSubmission(pending, change, result)
 }
 
-// forwardSubmission finishes a dry run instead.
+// forwardSubmission finishes a dry run instead. The change is void in any other epoch of the cluster than the one that permits it here.
 func (c *Core) forwardSubmission(pending *submission, change topology.Change, result Result) {
+	if err := pending.request.requirement.Check(c.getCluster()); err != nil {
+		pending.finish(Result{}, err)
+		return
+	}
 	if pending.request.DryRun {
 		pending.finish(result, nil)
 		return

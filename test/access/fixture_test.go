@@ -53,6 +53,15 @@ func openUser(t *testing.T, cluster *clustertest.Cluster, contextPath string) *u
 	return &user{t, cluster, contextPath, &transport.Dialer{Credentials: credentials, Cluster: loaded.Cluster}}
 }
 
+// openProcess returns the holder of the certificate of a node or witness.
+func openProcess(t *testing.T, cluster *clustertest.Cluster, name string) *user {
+	process, err := config.LoadProcess(cluster.GetConfigPath(name))
+	require.NoError(t, err)
+	credentials, err := pki.Load(process.TLS)
+	require.NoError(t, err)
+	return &user{t: t, cluster: cluster, dialer: &transport.Dialer{Credentials: credentials, Cluster: process.Cluster}}
+}
+
 func openAdmin(t *testing.T, cluster *clustertest.Cluster) *user {
 	return openUser(t, cluster, cluster.GetContextPath())
 }

@@ -126,6 +126,7 @@ func newDialer(t *testing.T, cluster *clustertest.Cluster, role pki.Role) *trans
 func TestEveryRoleAgainstEveryEndpoint(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.NewStableTopology())
+	cluster.MustRun("", "access", "grant", "test-writer", "--log", "default", "--rights", "read,append,trim,fence")
 	for _, role := range allRoles {
 		t.Run(string(role), func(t *testing.T) {
 			dialer := newDialer(t, cluster, role)

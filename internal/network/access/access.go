@@ -7,8 +7,12 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// AnyRight is what it takes to see a log: its existence, location, bounds, status and history.
-const AnyRight = topology.AllRights
+const (
+	// AnyRight is what it takes to see a log: its existence, location, bounds, status and history.
+	AnyRight = topology.AllRights
+	// Explicit is added to a right to exclude the implicit grants. It marks a request that acts against the log's other clients.
+	Explicit topology.Rights = 1 << 7
+)
 
 // Caller is a certificate under the grants of one cluster epoch.
 type Caller struct {
@@ -19,15 +23,11 @@ type Caller struct {
 
 // NewCaller returns peer under the grants of configuration, which is nil if the process knows none.
 func NewCaller(peer *pki.Identity, configuration *topology.View) Caller {
-	return Caller{Role: peer.Role, Name: peer.Name}.WithGrantsOf(configuration)
-}
-
-// WithGrantsOf returns c with the grants of configuration, unless that is nil.
-func (c Caller) WithGrantsOf(configuration *topology.View) Caller {
+	caller := Caller{Role: peer.Role, Name: peer.Name}
 	if configuration != nil {
-		c.Grants = configuration.Grants
+		caller.Grants = configuration.Grants
 	}
-	return c
+	return caller
 }
 
 // GetRoleRights returns the most that a grant can give to role. A monitor's topology.RightRead covers only the status.
@@ -41,8 +41,7 @@ func GetRoleRights(role pki.Role) topology.Rights {
 // SeesAllLogs reports whether grants do not apply to the caller.
 func (c Caller) SeesAllLogs() bool {
 	if c.Role == pki.RoleMonitor {
-		_, hasHadGrant := c.Grants[c.Name]
-		return !hasHadGrant
+		return c.Grants.IsImplicit(c.Name)
 	}
 	return c.Role == pki.RoleAdmin || c.Role.IsServer()
 }
@@ -53,6 +52,8 @@ func (c Caller) CanSee(logName string) bool { return c.Check(logName, AnyRight) 
 // Check decides every request for a log. It returns a refusal unless the caller has right, which is one right or AnyRight.
 // The result does not depend on whether the log exists.
 func (c Caller) Check(logName string, right topology.Rights) *wire.Error {
+	needsGrant := right&Explicit != 0
+	right &^= Explicit
 	requiredRole := pki.RoleWriter
 	if right == topology.RightRead {
 		requiredRole = pki.RoleReader
@@ -61,7 +62,13 @@ func (c Caller) Check(logName string, right topology.Rights) *wire.Error {
 	case right != AnyRight && !c.Role.Permits(requiredRole):
 		return wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and the right %s on log %s needs role %s",
 			c.Name, c.Role, right, logName, requiredRole)
-	case c.SeesAllLogs() || c.Grants.FindRights(c.Name, logName)&GetRoleRights(c.Role)&right != 0:
+	case c.SeesAllLogs():
+		return nil
+	case needsGrant && logName == topology.DefaultLogName && c.Grants.IsImplicit(c.Name):
+		// The first grant ends the implicit ones, so the suggested one repeats what a writer cannot do without.
+		return c.newRefusal("has never had a grant, and this request needs one of the right "+right.String(), logName,
+			topology.RightRead|topology.RightAppend|right)
+	case c.Grants.FindRights(c.Name, logName)&GetRoleRights(c.Role)&right != 0:
 		return nil
 	case right != AnyRight:
 		return c.newRefusal("lacks the right "+right.String(), logName, right)

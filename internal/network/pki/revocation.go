@@ -83,7 +83,12 @@ func (l *revocationList) checkIdentity(peer Identity) error {
 
 // IsRevoked reports whether one of revocations covers the certificate.
 func (i *Identity) IsRevoked(revocations []topology.Revocation) bool {
-	return checkRevocations(revocations, i) != nil
+	return i.CheckRevocations(revocations) != nil
+}
+
+// CheckRevocations returns a *wire.Error if one of revocations covers the certificate.
+func (i *Identity) CheckRevocations(revocations []topology.Revocation) error {
+	return checkRevocations(revocations, i)
 }
 
 func checkRevocations(revocations []topology.Revocation, peer *Identity) error {

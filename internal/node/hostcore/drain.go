@@ -1,7 +1,6 @@
 package hostcore
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/quiescence"
@@ -110,7 +109,7 @@ func (c *Core) measureDrain(now time.Time, replicas []*Replica) *wire.DrainStatu
 			permanentCount++
 		}
 		if status.Reason == "" {
-			status.Reason = fmt.Sprintf("in log %s, %s", r.slot.getName(), blocker.Reason)
+			status.SetReason(r.slot.getName(), blocker.Reason)
 		}
 	}
 	if c.drainStatus == nil || status.BlockedCount < status.RemainingCount || status.RemainingCount == 0 {

@@ -35,19 +35,28 @@ func (a *clusterAPI) checkAccess(request *http.Request, selector logSelector, ri
 	} else if right == rightDiscovery {
 		right = access.AnyRight
 	}
+	requirement := access.FindRequirement(request.Context())
+	requirement.LogName, requirement.Right = selector.name, right
 	if getCaller(request).Check(selector.name, right) == nil {
 		return nil
 	}
 	// Clients take a refusal as final, so one from grants that are missing or may be outdated is CodeUnavailable.
-	isLinearizable := parseQuery(request).getBool("linearizable")
+	_, isWitness := a.logs.(*witnessAdminAPI)
+	isLinearizable := parseQuery(request).getBool("linearizable") || isWitness && request.Method != http.MethodGet
 	configuration, err := a.logs.findConfiguration(request.Context(), logSelector{name: topology.DefaultLogName}, isLinearizable)
 	if err != nil {
 		return err
 	} else if configuration == nil {
 		return wire.NewError(wire.CodeUnavailable, "%s knows no configuration yet", a.name)
 	}
-	if refusal := getCaller(request).WithGrantsOf(configuration).Check(selector.name, right); refusal != nil {
-		return refusal
+	return requirement.Check(&configuration.Cluster)
+}
+
+// checkAccessAgain precedes the effect of a request on a node, since the grants may have changed while its body arrived.
+// The witnesses check a change when they commit it.
+func (a *clusterAPI) checkAccessAgain(request *http.Request) error {
+	if configuration := a.self.GetConfiguration(); configuration != nil {
+		return access.FindRequirement(request.Context()).Check(&configuration.Cluster)
 	}
 	return nil
 }

@@ -70,19 +70,7 @@ func (a *clusterAPI) bindClient(selector logSelector) *admin.Client {
 	return selector.bindClient(a.client)
 }
 
-// refuseNonMember guards the only routes that admit nodes and witnesses.
-func (a *clusterAPI) refuseNonMember(peer pki.Identity) error {
-	configuration := a.self.GetConfiguration()
-	if peer.Role.IsServer() && configuration != nil && !configuration.HasProcess(peer.Name, peer.Role == pki.RoleWitness) {
-		return wire.NewError(wire.CodeForbidden, "%s %s is not a member of the cluster in epoch %d", peer.Role, peer.Name, configuration.Epoch)
-	}
-	return nil
-}
-
 func (a *clusterAPI) handleGetProcess(selector logSelector, writer http.ResponseWriter, request *http.Request) error {
-	if err := a.refuseNonMember(getIdentity(request)); err != nil {
-		return err
-	}
 	query := newQuery(request, "known_epoch", "known_cluster_epoch", "linearizable", "find_serial", "clients")
 	knownEpoch, knownClusterEpoch := ids.Epoch(query.getUint("known_epoch")), ids.ClusterEpoch(query.getUint("known_cluster_epoch"))
 	isLinearizable, hasClients := query.getBool("linearizable"), query.getBool("clients")
@@ -208,9 +196,6 @@ func parseLogPattern(query *query) (string, error) {
 }
 
 func (a *clusterAPI) handleGetProcessLogs(writer http.ResponseWriter, request *http.Request) error {
-	if err := a.refuseNonMember(getIdentity(request)); err != nil {
-		return err
-	}
 	query := newQuery(request, "pattern", "detail", "configurations")
 	hasDetail, hasConfigurations := query.getBool("detail"), query.getBool("configurations")
 	pattern, err := parseLogPattern(query)

@@ -30,7 +30,7 @@ func (a *clusterAPI) listWitnessOnlyRoutes(api *witnessAdminAPI) []route {
 		{http.MethodGet, admin.PathHistory, pki.RoleMonitor, access.AnyRight, api.handleGetHistory},
 		{http.MethodPost, admin.PathChanges, pki.RoleAdmin, access.AnyRight, api.handleChange},
 		{http.MethodPost, admin.PathTrim, pki.RoleWriter, topology.RightTrim, api.handleTrim},
-		{http.MethodPost, admin.PathWriterFence, pki.RoleWriter, topology.RightFence, api.handleFenceWriters},
+		{http.MethodPost, admin.PathWriterFence, pki.RoleWriter, topology.RightFence | access.Explicit, api.handleFenceWriters},
 	}),
 		route{http.MethodPost, admin.PathLogs, pki.RoleAdmin, api.handleCreateLogs},
 		route{http.MethodDelete, logPathPattern, pki.RoleAdmin, a.requireRight(access.AnyRight, api.handleDeleteLog)},
@@ -157,6 +157,9 @@ func setActor(change *topology.Change, request *http.Request) {
 func writeChangeResult(writer http.ResponseWriter, outcome any, err error) error {
 	if refusal, found := errors.AsType[*topology.RefusalError](err); found {
 		return newRefusalError(refusal)
+	}
+	if refusal, found := errors.AsType[*wire.Error](err); found && refusal.Code == wire.CodeForbidden {
+		return refusal
 	}
 	if errors.Is(err, witness.ErrUnknownLog) { // It was deleted after the request had resolved its name.
 		return newError(wire.CodeLogDeleted, err.Error())

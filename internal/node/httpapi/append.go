@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -52,10 +51,8 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 	if recordCount == 0 {
 		return wire.NewError(wire.CodeMalformed, "batch has no records")
 	}
-	// The body may have taken long, so the grants may have changed.
-	caller := getCaller(request).WithGrantsOf(a.cluster.self.GetConfiguration())
-	if refusal := caller.Check(a.logName, topology.RightAppend); refusal != nil {
-		return refusal
+	if err := a.cluster.checkAccessAgain(request); err != nil {
+		return err
 	}
 
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)

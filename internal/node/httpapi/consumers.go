@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/epochlog/epochlog/internal/network/access"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -37,6 +38,10 @@ func (a *nodeAPI) handleConsumerRequest(operation replication.ConsumerOperation,
 	if err := a.parseConsumerRequest(writer, request, message); err != nil {
 		return err
 	}
+	if err := a.cluster.checkAccessAgain(request); err != nil {
+		return err
+	}
+	message.ForeignRefusal = caller.Check(a.logName, topology.RightTrim|access.Explicit)
 	ctx, cancel := context.WithTimeout(request.Context(), defaultTimeout)
 	defer cancel()
 	result := a.node.RunConsumerRequest(ctx, message)

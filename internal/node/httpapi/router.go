@@ -51,12 +51,19 @@ func newRouter(self clusterMember, routes []route) http.Handler {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
 		identity, err := pki.IdentifyPeer(original.TLS)
-		request := original.WithContext(access.WithCaller(original.Context(), access.NewCaller(&identity, self.GetConfiguration())))
+		configuration := self.GetConfiguration()
+		ctx := access.WithCaller(original.Context(), access.NewCaller(&identity, configuration))
+		request := original.WithContext(access.WithRequirement(ctx, &access.Requirement{Peer: identity}))
 		if request.ContentLength != 0 {
 			watchBodyProgress(writer, original, request)
 		}
 		if err != nil {
 			writeError(writer, request, wire.NewError(wire.CodeForbidden, "cannot identify the client: %v", err))
+			return
+		}
+		if identity.Role.IsServer() && configuration != nil && !configuration.HasProcess(identity.Name, identity.Role == pki.RoleWitness) {
+			writeError(writer, request, wire.NewError(wire.CodeForbidden, "%s %s is not a member of the cluster in epoch %d",
+				identity.Role, identity.Name, configuration.Epoch))
 			return
 		}
 		// ServeMux would redirect a path such as //v1/records, and curl --fail

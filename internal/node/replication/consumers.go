@@ -39,8 +39,10 @@ type ConsumerRequest struct {
 	// Certificate names the sender. Unless IsAdmin, it must be the owner to resume or commit.
 	Certificate string
 	IsAdmin     bool
-	Settings    wire.ConsumerSettings
-	Commit      wire.ConsumerCommit
+	// ForeignRefusal, if set, answers a reset or a deletion of a consumer that another certificate owns.
+	ForeignRefusal *wire.Error
+	Settings       wire.ConsumerSettings
+	Commit         wire.ConsumerCommit
 }
 
 // ConsumerResult answers a ConsumerRequest, unless Refusal is set. List is in no order.
@@ -133,6 +135,9 @@ func (p *primary) decideConsumerRequest(now time.Time, request *ConsumerRequest,
 	case request.Operation == ConsumerList:
 		result.List = p.listConsumers(now)
 		return next, result
+	case request.ForeignRefusal != nil && isFound && current.Owner != request.Certificate &&
+		(request.Operation == ConsumerDelete || request.Settings.Reset):
+		result.Refusal = request.ForeignRefusal
 	case request.Operation == ConsumerDelete:
 		result.IsChanged = isFound
 		return record.Consumer{Name: request.Name, IsDeleted: true}, result

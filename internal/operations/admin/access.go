@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/access"
@@ -22,6 +23,9 @@ const (
 	PathAccess = "/v1/access"
 	PathRights = "/v1/rights"
 )
+
+// AdminGrantNote accompanies each statement of what a name does not reach, since the cluster's record has no roles.
+const AdminGrantNote = "grants do not restrict a certificate with role admin; only `epochlog cert revoke` ends its access"
 
 // GrantList is the response of PathAccess.
 type GrantList struct {
@@ -95,7 +99,7 @@ func (s *ProcessStatus) OmitHiddenLogs(ctx context.Context) {
 	if caller, isFound := access.FindCaller(ctx); isFound && !caller.SeesAllLogs() {
 		omitRecoveryDetails(s.Witness)
 		if s.Node != nil {
-			s.Node.FailedReplicas = selectVisibleFailures(caller, s.Node.FailedReplicas)
+			s.Node.FailedReplicas, s.Node.Drain = selectVisibleFailures(caller, s.Node.FailedReplicas), s.Node.Drain.OmitHiddenLog(caller.CanSee)
 		}
 	}
 }
@@ -109,8 +113,12 @@ func (p *ProcessLogs) OmitHiddenLogs(ctx context.Context) {
 		p.Failures = selectVisibleFailures(caller, p.Failures)
 		p.Logs = slices.DeleteFunc(p.Logs, func(report LogReport) bool { return !caller.CanSee(report.Name) })
 		for index := range p.Logs {
-			if report := &p.Logs[index]; p.Witness != nil && isAwaitingLostEpochs(p.Witness) && report.WaitingFor != "" {
+			report := &p.Logs[index]
+			if p.Witness != nil && isAwaitingLostEpochs(p.Witness) && report.WaitingFor != "" {
 				report.WaitingFor = recoveryDetailsOmitted
+			}
+			if report.Detail != nil {
+				omitRecoveryDetails(report.Detail.Witness)
 			}
 		}
 	}
@@ -138,7 +146,7 @@ func (p planner) describeGrants() {
 		if slices.ContainsFunc(p.change.Grants[:index], func(earlier topology.Grant) bool { return earlier.Name == name }) {
 			continue
 		}
-		_, hadGrant := p.previous.Grants[name]
+		hadGrant := !p.previous.Grants.IsImplicit(name)
 		lost := topology.AllRights &^ p.next.Grants.FindRights(name, topology.DefaultLogName)
 		switch {
 		case len(p.next.Grants[name]) == 0:
@@ -151,24 +159,36 @@ func (p planner) describeGrants() {
 	}
 	if p.change.Kind == topology.KindRevokeAccess {
 		p.addNote("each node ends the reads and sessions that lose their right, as it learns of the epoch")
+		p.addNote(AdminGrantNote)
 	}
 }
 
-// assessGrants is done once every reachable process enforces the grants of epoch.
-func assessGrants(status *Status, epoch ids.Epoch) Progress {
+// assessAccess is done once every reachable process enforces subject, a change of the grants or revocations in epoch.
+// If that ends some access, it also waits for each silent data node that may be running, since clients may reach it.
+// A node that starts serves nothing before it has the newest epoch, and a witness without that commits nothing.
+func assessAccess(status *Status, subject string, epoch ids.Epoch, endsAccess bool) Progress {
 	var silent []string
 	for _, endpoint := range listEndpoints(status.Configuration) {
-		reply, hasReply := status.replies[endpoint]
-		if hasReply && reply.err != nil {
-			silent = append(silent, endpoint.Name)
-		} else if !hasReply || reply.process.getEpoch() != 0 && reply.process.getEpoch() < epoch {
+		switch reply, hasReply := status.replies[endpoint]; {
+		case !hasReply || reply.err == nil && reply.process.getEpoch() != 0 && reply.process.getEpoch() < epoch:
 			return newPending("%s to learn of epoch %d", endpoint.Name, epoch)
+		case reply.err == nil:
+		case endsAccess && status.Configuration.FindNode(endpoint.Name) != nil && !errors.Is(reply.err, syscall.ECONNREFUSED):
+			return newPending("%s, which does not answer (%v); if it runs, it still admits what epoch %d forbids", endpoint.Name, reply.err, epoch)
+		default:
+			silent = append(silent, endpoint.Name)
 		}
 	}
 	if len(silent) > 0 {
-		return newDone("the grants are in force, except on %s, which did not answer and will learn of them later", formatNames(silent))
+		return newDone("the %s are in force, except on %s, which did not answer and will learn of them later", subject, formatNames(silent))
 	}
-	return newDone("the grants are in force on every process")
+	return newDone("the %s are in force on every process", subject)
+}
+
+// RevokesActiveName reports whether change, which gave committed, revokes a certificate that the processes have admitted until then.
+// That of a removed node lost its authority with the removal.
+func RevokesActiveName(change topology.Change, committed *topology.View) bool {
+	return change.Kind == topology.KindRevoke && committed.FindTombstone(change.Revocation.Name) == nil
 }
 
 // getEpoch returns 0 for a process with an empty disk, which serves nothing.

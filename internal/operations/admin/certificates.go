@@ -55,6 +55,21 @@ func (c *Client) ListCertificatesInUse(ctx context.Context, status *Status) *Cer
 	return use
 }
 
+// FindRolesInUse returns the roles of the unrevoked certificates that the servers have seen, by name. It may be incomplete.
+func (c *Client) FindRolesInUse(ctx context.Context) map[string][]pki.Role {
+	status, err := c.collectWitnessStatus(ctx)
+	if err != nil {
+		return nil
+	}
+	rolesByName := map[string][]pki.Role{}
+	for _, seen := range c.ListCertificatesInUse(ctx, status).Certificates {
+		if !seen.Role.IsServer() {
+			rolesByName[seen.Name] = append(rolesByName[seen.Name], seen.Role)
+		}
+	}
+	return rolesByName
+}
+
 func omitRevoked(certificates []pki.SeenCertificate, revocations []topology.Revocation) []pki.SeenCertificate {
 	return slices.DeleteFunc(certificates, func(seen pki.SeenCertificate) bool { return seen.IsRevoked(revocations) })
 }

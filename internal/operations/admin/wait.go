@@ -162,7 +162,11 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
 		return assessWrites(status)
 	case topology.KindGrantAccess, topology.KindRevokeAccess:
-		return assessGrants(status, committed.Epoch)
+		return assessAccess(status, "grants", committed.Epoch, change.Kind == topology.KindRevokeAccess)
+	case topology.KindRevoke:
+		if RevokesActiveName(change, committed) {
+			return assessAccess(status, "revocations", committed.Epoch, true)
+		}
 	case topology.KindSetDatabase:
 		return assessDatabase(status, committed)
 	case topology.KindSetMember:

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 const (
@@ -90,7 +92,13 @@ func (g Grant) Validate() error {
 // A name stays after its last grant is revoked, so that it does not regain implicitGrants.
 type Grants map[string]map[string]Rights
 
-// implicitGrants are those of a name that has never had a grant.
+// IsImplicit reports whether name has never had a grant.
+func (g Grants) IsImplicit(name string) bool {
+	_, isListed := g[name]
+	return !isListed
+}
+
+// implicitGrants are those of a name that has never had a grant. They do not cover the requests that need access.Explicit.
 var implicitGrants = map[string]Rights{DefaultLogName: AllRights}
 
 func (g Grants) getPatterns(name string) map[string]Rights {
@@ -174,9 +182,12 @@ func grantAccess(c *View, change Change) error {
 
 func revokeAccess(c *View, change Change) error {
 	return editGrants(c, change, func(current Grants, revoked Grant) (map[string]Rights, error) {
-		if _, isListed := current[revoked.Name]; !isListed && !MatchLogPattern(revoked.Pattern, DefaultLogName) {
-			return nil, Refuse("%s has never had a grant, so it reaches only `default`; check the name in `epochlog access list`",
-				revoked.Name)
+		if current.IsImplicit(revoked.Name) && !MatchLogPattern(revoked.Pattern, DefaultLogName) {
+			return nil, Refuse("%s has never had a grant, so none on %s can be revoked; check the name in `epochlog access list`. "+
+				"A monitor sees every log until it is granted some", revoked.Name, revoked.Pattern)
+		}
+		if current.IsImplicit(revoked.Name) && version.GateImplicitGrants.IsOpen(c.GetActiveVersion()) {
+			revoked.Rights |= RightTrim | RightFence // As grants, these would permit more than they did.
 		}
 		patterns := map[string]Rights{}
 		for _, grant := range current.ListOf(revoked.Name) {

@@ -20,6 +20,8 @@ const (
 	GateRehearsalCommand
 	GateRehearsalMetadata
 	GateRehearsalSourceState
+	// GateImplicitGrants: a revocation from a name without grants leaves it at most read and append.
+	GateImplicitGrants
 )
 
 // Definition is a row of Gates.
@@ -32,6 +34,8 @@ type Definition struct {
 
 // Gates is the only table of gates.
 var Gates = [...]Definition{
+	GateImplicitGrants: {Since: 2},
+
 	GateRehearsalAck:           {Since: rehearsalVersion},
 	GateRehearsalConfiguration: {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalConfiguration.rehearsal_epoch"}},
 	GateRehearsalCommand:       {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalCommand.rehearsal_term"}},
