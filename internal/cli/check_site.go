@@ -49,7 +49,14 @@ func writeSiteLossReport(output io.Writer, report *admin.SiteLossReport) {
 			loss = formatOptional(log.LossSeconds, func(seconds float64) string { return "about " + admin.FormatSeconds(seconds) })
 		case topology.OutcomeNoWrites:
 			loss = "-"
-		case topology.OutcomeContinues, topology.OutcomeNeedsOperator:
+		case topology.OutcomeContinues, topology.OutcomeNeedsOperator, topology.OutcomeLosesHistory:
+		}
+		if len(log.MissingRanges) > 0 {
+			loss = topology.FormatRanges(log.MissingRanges)
+			if log.Outcome == topology.OutcomeNeedsOverride {
+				loss += ", and the latest records"
+			}
+			reason += "; no running replica in another site has those offsets"
 		}
 		if log.SyncSites != nil {
 			reason += fmt.Sprintf("; writes need sync_sites = %d", *log.SyncSites)

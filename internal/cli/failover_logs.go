@@ -91,7 +91,8 @@ func getRecoveryPlan(command *cobra.Command, cluster *admin.Client, kind topolog
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentLossReads)
 	for _, log := range plan.Logs {
-		if planned := log.Override; planned != nil && planned.ReadableOffset > 0 && (planned.HasDatabase || planned.LostAfter.IsZero()) {
+		planned := log.Override
+		if planned != nil && planned.ReadableOffset > 0 && len(planned.MissingRanges) == 0 && (planned.HasDatabase || planned.LostAfter.IsZero()) {
 			group.Go(func() error {
 				if err := locateLoss(command, log.Name, planned); err != nil {
 					return fmt.Errorf("log %s: %w", log.Name, err)
@@ -221,6 +222,10 @@ func writeRecoveryPlan(output io.Writer, plan *admin.RecoveryPlan) {
 			row[1], row[2], row[3] = planned.Appointee, formatLossTime(planned.LostAfter), fmt.Sprint(planned.EndOffset)
 			row[4] = cmp.Or(planned.LostAfterLSN, "-")
 			row[5] = fmt.Sprint(planned.KnownSavedOffset-min(planned.KnownSavedOffset, planned.EndOffset), " records")
+			if len(planned.MissingRanges) > 0 {
+				row[2] = "older records too"
+				addCaution("log "+log.Name, fmt.Sprintf("%s also loses %s, unless a node that has them returns", log.Name, topology.FormatRanges(planned.MissingRanges)))
+			}
 			addCaution("", "lost offsets are used again, and conditional appends that name only an offset wait for 'epochlog trust-offsets'")
 			addCaution("node "+planned.FormerPrimary, planned.Warning)
 		}

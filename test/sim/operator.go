@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/witness"
 )
 
@@ -136,43 +138,29 @@ func (s *logSimulation) submitAnywhere(change topology.Change) {
 // attachCopies adds the reports of the nodes that answer, as the witness's HTTP server does.
 func (s *logSimulation) attachCopies(change topology.Change) topology.Change {
 	newest := s.getNewest()
-	subject, isFound := newest.FindHistorySubject(change)
+	_, isFound := newest.FindHistorySubject(change)
 	if !isFound {
 		if change.Kind == topology.KindRemoveStandby || change.Kind == topology.KindSetMember && change.Key == "history" {
 			change.IfEpoch = newest.Epoch // In a later epoch it may need evidence. The server ties every change to its epoch.
 		}
 		return change
 	}
-	var copies, views []topology.Copy
+	return s.collectReports().AttachCopies(&newest.Configuration, change)
+}
+
+// collectReports returns what an operator's command learns now.
+func (s *logSimulation) collectReports() *retention.Reports {
+	newest := s.getNewest()
+	reports := &retention.Reports{Configuration: &newest.Configuration, Nodes: map[ids.MemberID]*wire.NodeStatus{}}
 	for _, member := range newest.Members {
-		n := s.getNode(s.getMemberHost(member.ID))
-		if n == nil || n.isPaused {
-			continue
-		}
-		status := n.getStatus()
-		if status.Copy.Member == member.ID && (!status.Report.Damaged && status.Report.LastTerm >= newest.ForcedTerm || member.ID == subject) {
-			copies = append(copies, status.Copy)
-		}
-		if status.Primary == nil || status.Term != newest.Term {
-			continue
-		}
-		for _, standby := range status.Primary.Standbys {
-			if standby.Copy.IsSilent = true; standby.Member == subject {
-				views = append(views, standby.Copy)
+		if n := s.getNode(s.getMemberHost(member.ID)); n != nil && !n.isPaused {
+			status := new(n.getStatus())
+			if reports.Nodes[member.ID] = status; status.Primary != nil && status.Term == newest.Term {
+				reports.Primary = status.Primary
 			}
 		}
-		if archived := status.Primary.ArchiveCopy; archived != nil {
-			copies = append(copies, *archived)
-		}
 	}
-	if len(views) > 0 { // The primary knows more of a node than that does until it is confirmed.
-		copies = slices.DeleteFunc(copies, func(entry topology.Copy) bool { return entry.Epoch == 0 })
-	}
-	if !slices.ContainsFunc(copies, func(entry topology.Copy) bool { return entry.Member == subject }) {
-		copies = append(copies, views...)
-	}
-	change.Copies = newest.SelectEvidence(change, copies)
-	return change
+	return reports
 }
 
 // operatorActions are the actions that an operator may take. Each seed enables some.

@@ -65,7 +65,9 @@ func (c *scenario) comparePrediction() topology.SiteLossOutcome {
 
 	random := deriveStream(c.seed, "lost site").random
 	site := max(0, random.IntN(chosen.siteCount+1)-1)
-	prediction := c.getNewest().PredictSiteLoss("site"+strconv.Itoa(site), func(string) bool { return true }, false)
+	siteName := "site" + strconv.Itoa(site)
+	missing := c.collectReports().NewCoverage(topology.ArchiveHolder).FindMissing(func(member *topology.Member) bool { return member.Site != siteName })
+	prediction := c.getNewest().PredictSiteLoss(siteName, func(string) bool { return true }, false, missing)
 	lost := c.listSite(site)
 	c.witnesses = selectElements(c.witnesses, func(h *host) bool { return !slices.Contains(lost, h) })
 	siteLosses[drawElement(random, "kill", "freeze")](c, lost)
@@ -102,6 +104,8 @@ func (c *scenario) comparePrediction() topology.SiteLossOutcome {
 				return !slices.Contains(lost, c.getMemberHost(member.ID))
 			})
 		}
+	case topology.OutcomeLosesHistory:
+		c.require(false, "every member has the history, but the prediction is %+v", prediction)
 	case topology.OutcomeNeedsOperator:
 	}
 	if prediction.SyncSites != nil {

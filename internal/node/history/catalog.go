@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -27,8 +28,10 @@ type Catalog struct {
 	detached ids.RangeSet
 	// claimed is the log that is not known to be released.
 	claimed ids.RangeSet
-	member  ids.MemberID
-	peers   []Peer
+	// lost is the log that no holder has, and whose loss is recorded.
+	lost   ids.RangeSet
+	member ids.MemberID
+	peers  []Peer
 }
 
 // UpdateCatalog takes all that a window may cover for claimed, unless the primary has said that it is absent. The
@@ -50,7 +53,7 @@ func (k *Keeper) UpdateCatalog(r *Replica, peers []Peer) {
 		}
 	}
 	existing := k.findExistingLog(windowsEpoch)
-	c.claimed = windows.Select(existing)
+	c.claimed, c.lost = windows.Select(existing), retention.GetRecordedLosses(r.Configuration).Subtract(existing)
 	readable := ownWindows.Select(existing)
 	if k.directory == nil || len(readable) == 0 {
 		return // It serves only reads with allow_unconfirmed, which ask for what it stores.
@@ -108,7 +111,8 @@ func (c *Catalog) IsStored(offset ids.Offset) bool {
 // IsReleased reports whether nobody claims offset, which the node does not store.
 func (c *Catalog) IsReleased(offset ids.Offset) bool {
 	_, isClaimed := c.claimed.FindOffset(offset)
-	return offset >= c.storedFirst || offset < c.heldFrom && (offset < c.trimOffset || !isClaimed && offset < c.expectedFirst)
+	_, isLost := c.lost.FindOffset(offset)
+	return offset >= c.storedFirst || isLost || offset < c.heldFrom && (offset < c.trimOffset || !isClaimed && offset < c.expectedFirst)
 }
 
 // GetOldestStored returns the lowest offset that the node serves by itself.

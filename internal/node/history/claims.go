@@ -405,7 +405,7 @@ func (p *Planner) describeCopies(c *Cluster, member *topology.Member, assumesSwa
 // up counts as having the saved end, since a swap of the commit set sees to that, and the copies need not be verified yet.
 func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool) bool {
 	copies, holderCount := p.describeCopies(c, member, assumesSwap)
-	if mayLeave := c.Configuration.MayLeave(member, copies, holderCount); !mayLeave || assumesSwap {
+	if mayLeave := c.Configuration.MayLeave(member, copies, p.plan.ConsumerStart, holderCount); !mayLeave || assumesSwap {
 		return mayLeave
 	}
 	subject := p.plan.Find(member.ID)
@@ -424,7 +424,7 @@ func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool
 			described.Ranges = described.Ranges.Subtract(unverified.Intersect(getPossibleLog(subject).Union(subject.Pending)))
 		}
 	}
-	return c.Configuration.MayLeave(member, copies, holderCount)
+	return c.Configuration.MayLeave(member, copies, p.plan.ConsumerStart, holderCount)
 }
 
 // ListRetained returns the retiring members that a change of the commit set must not remove yet.

@@ -86,6 +86,14 @@ func (k *Keeper) SetDirectory(directory *wire.Directory) { k.directory = directo
 // GetDirectory returns the latest, or nil.
 func (k *Keeper) GetDirectory() *wire.Directory { return k.directory }
 
+// DescribeLastPlan returns the part of the directory that an operator needs if the primary is lost, or nil.
+func (k *Keeper) DescribeLastPlan() *wire.LastPlan {
+	if k.directory == nil {
+		return nil
+	}
+	return &wire.LastPlan{Epoch: k.directory.Epoch, Absent: k.directory.Absent, HeldOffset: k.directory.HeldOffset}
+}
+
 // DropOrders is for a discard of the local log, to which the limits and the directory referred.
 func (k *Keeper) DropOrders() { k.limits, k.directory = wire.Limits{}, nil }
 
@@ -226,18 +234,24 @@ func (k *Keeper) IsAllDamageAbandoned(r *Replica) bool {
 
 // DescribeCopy returns this member's evidence for a change. A window in bytes is measured
 // from primarySaved, however far behind the node is. isStale says that even this may be old.
-func (k *Keeper) DescribeCopy(r *Replica, primarySaved ids.Position, isStale bool) topology.Copy {
+func (k *Keeper) DescribeCopy(r *Replica, primarySaved ids.Position, isStale, isInCommitSet bool) topology.Copy {
 	state, end := k.log.GetState(), max(r.Saved.Position, primarySaved)
 	windows := retention.ListWindows(r.Configuration, r.Member, k.newLocator(r, r.Now, end))
+	holding := k.DescribeHolding(r)
 	described := topology.Copy{
-		Member: r.Member.ID, Epoch: r.getEpoch(), Ranges: k.ListStored(r, state.End), Saved: r.Saved,
-		PolicyStart: windows[0], OwnStart: windows[len(windows)-1], Damaged: k.DescribeHolding(r).Damaged,
+		Member: r.Member.ID, Epoch: r.getEpoch(), Ranges: holding.Ranges, Saved: r.Saved,
+		PolicyStart: windows[0], OwnStart: windows[len(windows)-1], Damaged: holding.Damaged,
+	}
+	if tail := ids.NewRangeSet(ids.Range{First: holding.Tail, End: state.End}); holding.IsTailDamaged {
+		described.Damaged = described.Damaged.Union(tail)
+	} else {
+		described.Ranges, described.IsCurrent = described.Ranges.Union(tail), isInCommitSet
 	}
 	if state.Durable.Position < r.Saved.Position { // An async standby knows log to be saved before it has flushed it.
 		described.Saved = state.Durable
 	}
-	if described.Held = described.Ranges; k.limits.Epoch == described.Epoch {
-		described.Held = described.Ranges.SelectFrom(ids.Point{Position: k.limits.KeepFrom})
+	if described.Held = described.Ranges.Union(described.Damaged); k.limits.Epoch == described.Epoch {
+		described.Held = described.Held.SelectFrom(ids.Point{Position: k.limits.KeepFrom})
 	}
 	end = max(end, state.End.Position) // Its last batches may be saved before it hears of that.
 	described.LatestPolicyStart = k.newLocator(r, r.Now, end)(r.Configuration.Policy.History, r.Configuration.TrimOffset)
@@ -256,7 +270,7 @@ func (k *Keeper) DescribeCopy(r *Replica, primarySaved ids.Position, isStale boo
 
 // Needs is what a node lacks, by the latest directory.
 type Needs struct {
-	// Missing is the log to copy, and Unavailable the rest of its windows, which no reachable holder has.
+	// Missing is the log to copy, and Unavailable the rest of its windows and of the consumers' hold, which no reachable holder has.
 	Missing, Unavailable ids.RangeSet
 	// IsComplete is true if the primary has said that nobody has what the node lacks of its windows.
 	// That the directory offers none of it proves nothing: it may predate a skip, a join or damage.
@@ -277,9 +291,13 @@ func (k *Keeper) UpdateNeeds(r *Replica) Needs {
 		}
 	}
 	lacked = lacked.Subtract(k.unusable)
+	claims := windows
+	if held := k.directory.HeldOffset; held != nil {
+		claims = append(slices.Clip(windows), ids.Point{Offset: *held})
+	}
 	needs := Needs{
 		Missing:     append(windows, ids.Point{Position: k.directory.SharedFrom}).Select(offered.Intersect(lacked)),
-		Unavailable: windows.Select(k.directory.Unavailable.Intersect(lacked)).SelectRecords(),
+		Unavailable: claims.Select(k.directory.Unavailable.Intersect(lacked)).SelectRecords(),
 	}
 	if k.directory.Epoch >= r.Configuration.GetWindowsEpoch() { // A member that was added since may have brought absent log.
 		lacked = lacked.Subtract(k.directory.Absent)

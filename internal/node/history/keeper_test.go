@@ -92,7 +92,7 @@ func TestLatestStartOfAnAgeWindowAllowsForUnknownAges(t *testing.T) {
 		r := newReplica()
 		r.Configuration.Policy.History = topology.HistoryWindow{Age: time.Second}
 		k := NewKeeper(r, &fakeLog{first: 700, end: 1050}, &Stored{})
-		if actual := k.DescribeCopy(r, r.Saved.Position, isStale).LatestPolicyStart; actual != expected {
+		if actual := k.DescribeCopy(r, r.Saved.Position, isStale, false).LatestPolicyStart; actual != expected {
 			t.Errorf("with isStale %t, the window starts at %v at the latest, expected %v", isStale, actual, expected)
 		}
 	}
@@ -220,7 +220,7 @@ func (l *unflushedLog) GetState() wal.State {
 
 func TestUnflushedLogIsNoCopy(t *testing.T) {
 	r := newReplica()
-	described := NewKeeper(r, &unflushedLog{fakeLog{first: 700, end: 1050}, 1020}, &Stored{}).DescribeCopy(r, r.Saved.Position, false)
+	described := NewKeeper(r, &unflushedLog{fakeLog{first: 700, end: 1050}, 1020}, &Stored{}).DescribeCopy(r, r.Saved.Position, false, false)
 	if actual := described.GetSavedRanges(); !slices.Equal(actual, makeRanges(700, 1020)) {
 		t.Errorf("the copy counts for %v, expected offsets 700 to 1019", actual)
 	}

@@ -135,8 +135,8 @@ func (p *Planner) findUnverifiedHandover(c *Cluster, subject *retention.Assignme
 
 // findUnreplacedArchive returns the log of a retiring archive that a member claims, and that has no other copy which was verified since epoch.
 func (p *Planner) findUnreplacedArchive(c *Cluster, epoch ids.Epoch) ids.RangeSet {
-	var missing ids.RangeSet
 	archive := p.plan.Find(topology.ArchiveHolder)
+	missing := archive.Has.SelectFrom(p.plan.ConsumerStart)
 	for _, member := range c.Configuration.Members {
 		claimant := p.plan.Find(member.ID)
 		missing = missing.Union(archive.Has.Intersect(claimant.Missing)).Union(claimant.Windows.Select(archive.Has))

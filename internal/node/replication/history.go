@@ -82,9 +82,7 @@ func (n *Node) describeCopy(view *readview.View) topology.Copy {
 	if n.member == nil {
 		return topology.Copy{Member: n.identity.Member, Ranges: n.keeper.ListStored(&replica, n.log.GetState().End)}
 	}
-	described := n.keeper.DescribeCopy(&replica, n.follower.primarySaved.Position, view.Lag.Staleness > maxCopyStaleness || !n.caughtUp)
-	described.IsCurrent = n.isInCommitSet()
-	return described
+	return n.keeper.DescribeCopy(&replica, n.follower.primarySaved.Position, view.Lag.Staleness > maxCopyStaleness || !n.caughtUp, n.isInCommitSet())
 }
 
 func (s *standby) describeHistory() history.Standby {

@@ -53,7 +53,7 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 			status.Archive, status.ArchiveExtent = new(n.archive.GetReport()), n.archive.GetExtent()
 		}
 		if !status.Removed && n.identity.Member != 0 {
-			status.Copy = n.describeCopy(&view)
+			status.Copy, status.LastPlan = n.describeCopy(&view), n.keeper.DescribeLastPlan()
 		}
 		if n.member != nil {
 			status.Role = configuration.GetRole(n.member)

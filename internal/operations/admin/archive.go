@@ -89,13 +89,11 @@ func (s *Status) listUploadableLog() (uploadable ids.RangeSet) {
 }
 
 // findArchivedRanges returns the longest account of the archived log that a reachable member has.
-func (s *Status) findArchivedRanges() (archived ids.RangeSet) {
-	for _, member := range s.Members {
-		if node := member.node; node != nil && node.ArchiveExtent != nil && node.ArchiveExtent.Ranges.GetEnd().Offset > archived.GetEnd().Offset {
-			archived = node.ArchiveExtent.Ranges
-		}
+func (s *Status) findArchivedRanges() ids.RangeSet {
+	if extent := s.getReports().FindArchiveExtent(); extent != nil {
+		return extent.Ranges
 	}
-	return archived
+	return nil
 }
 
 // ListOffsetRanges returns the records of set. The result is not nil.

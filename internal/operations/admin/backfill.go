@@ -78,7 +78,7 @@ func (l *findingList) diagnoseHistory(status *Status) {
 	}
 	var scarce []string
 	requiredCount := status.Configuration.Policy.SyncStandbys + 1
-	for _, part := range status.listCoverage(status.findPolicyFirst(), status.MinSavedOffset, topology.ArchiveHolder) {
+	for _, part := range status.listCoverage(status.getCoverage().Common.GetStart().Offset, status.MinSavedOffset, topology.ArchiveHolder) {
 		if len(part.holders) > 0 && len(part.holders) < requiredCount && part.End < status.MinSavedOffset { // The commit set has the end.
 			scarce = append(scarce, part.String())
 		}
@@ -135,28 +135,20 @@ func (l *findingList) diagnoseLosses(status *Status) {
 		}
 	}
 	if status.primary != nil && len(status.primary.Primary.Lost) > 0 {
-		l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window covers; %s", topology.FormatRanges(topology.ListOffsetRanges(status.primary.Primary.Lost)), advice)
+		l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window or a consumer's hold covers; %s", topology.FormatRanges(topology.ListOffsetRanges(status.primary.Primary.Lost)), advice)
 	}
 	if status.primary != nil && status.primary.Primary.HandoverBytes > 0 && status.Configuration.Archive.RetiringEpoch == 0 {
 		l.add(SeverityOK, "history_verifying", "", "a member with a shortened window keeps %s of log until the others have verified their copies",
 			units.FormatBytes(status.primary.Primary.HandoverBytes))
 	}
 	if unavailable := status.History.Unavailable; len(unavailable) > 0 {
-		l.add(SeverityWarning, "history_unavailable", "", "no reachable holder has %s, which a history window covers; start the members that are down, and repair the archive",
+		l.add(SeverityWarning, "history_unavailable", "", "no reachable holder has %s, which a history window or a consumer's hold covers; start the members that are down, and repair the archive",
 			topology.FormatRanges(unavailable))
 	}
 }
 
 func (s *Status) isHistoryBeingCopied() bool {
 	return slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.Backfill != nil && member.Backfill.RemainingBytes > 0 })
-}
-
-// findPolicyFirst returns the best bound that a reachable member has for the first offset of the policy's window.
-func (s *Status) findPolicyFirst() (first ids.Offset) {
-	for _, entry := range s.listCopies(topology.ArchiveHolder) {
-		first = max(first, entry.PolicyStart.Offset)
-	}
-	return first
 }
 
 // coveredRange is a range and the reachable members that keep all of it.
@@ -208,12 +200,12 @@ func (s *Status) listCoverage(first, end ids.Offset, subject ids.MemberID) (part
 
 // describeSurvivingHistory says which records before end the reachable members have after an override.
 func (p planner) describeSurvivingHistory(end ids.Offset) {
-	policyFirst := p.status.findPolicyFirst()
 	archived := p.status.findArchivedRanges()
 	if archivedEnd := archived.GetEnd().Offset; archivedEnd > end {
 		p.addRisk("the archive has the log up to offset %d, which this gives up from offset %d on; 'epochlog init --from-archive' keeps it", archivedEnd, end)
 	}
 	appointee := p.next.Primary().Member // Its log becomes the saved one, whatever its last term.
+	missing := p.status.findMissingAfterOverride(appointee)
 	for index, part := range p.status.listCoverage(0, end, appointee) {
 		switch run, isArchived := archived.FindOffset(part.First); {
 		case len(part.holders) > 0:
@@ -222,11 +214,16 @@ func (p planner) describeSurvivingHistory(end ids.Offset) {
 			p.addNote("kept: %s", coveredRange{part.OffsetRange, []string{"the archive"}})
 		case p.isInDamagedSegments(appointee, part.OffsetRange):
 			p.addRisk("only the damaged segments of the new primary have %s; their intact records are kept", topology.FormatRanges([]topology.OffsetRange{part.OffsetRange}))
-		case index > 0 || part.End > policyFirst:
+		case index > 0 || len(missing) > 0 && part.End > missing[0].First:
 			p.addRisk("no reachable node has %s; they are read and copied again only if a node that has them returns",
 				topology.FormatRanges([]topology.OffsetRange{part.OffsetRange}))
 		}
 	}
+}
+
+// findMissingAfterOverride returns the records before the end of appointee's log that must be kept, and that no reachable holder has.
+func (s *Status) findMissingAfterOverride(appointee ids.MemberID) []topology.OffsetRange {
+	return topology.ListOffsetRanges(s.getReports().NewCoverage(appointee).FindMissing(func(*topology.Member) bool { return true }))
 }
 
 func (p planner) isInDamagedSegments(member ids.MemberID, offsets topology.OffsetRange) bool {

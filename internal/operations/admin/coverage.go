@@ -7,37 +7,33 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// listCopies returns the log that the reachable holders have. The primary's view stands in for
-// subject if that does not answer.
-func (s *Status) listCopies(subject ids.MemberID) []topology.Copy {
-	var copies []topology.Copy
+// getReports returns what the status says of the log's holders.
+func (s *Status) getReports() *retention.Reports {
+	reports := &retention.Reports{Configuration: &s.Configuration.Configuration, Nodes: map[ids.MemberID]*wire.NodeStatus{}}
 	for index := range s.Members {
-		member := &s.Members[index]
-		switch node, view := member.node, s.findStandbyView(member.ID); {
-		case node != nil && node.Copy.Member == member.ID && (node.Copy.Epoch != 0 || view == nil):
-			// What it has may have been given up by an override, or have damage after its last finished segment.
-			if !node.Report.Damaged && node.Report.LastTerm >= s.Configuration.ForcedTerm || member.ID == subject {
-				copies = append(copies, node.Copy)
-			}
-		case member.ID == subject && view != nil && view.Copy.Member == member.ID:
-			copies = append(copies, view.Copy)
-			copies[len(copies)-1].IsSilent = true
+		if member := &s.Members[index]; member.node != nil {
+			reports.Nodes[member.ID] = member.node
 		}
 	}
-	if s.primary != nil && s.primary.Primary.ArchiveCopy != nil {
-		copies = append(copies, *s.primary.Primary.ArchiveCopy)
+	if s.primary != nil {
+		reports.Primary = s.primary.Primary
 	}
-	return copies
+	return reports
 }
 
-// attachCopies returns change with the evidence on which topology.Apply decides
-// whether it removes a last copy.
+func (s *Status) getCoverage() *retention.Coverage {
+	return s.getReports().NewCoverage(topology.ArchiveHolder)
+}
+
+func (s *Status) listCopies(subject ids.MemberID) []topology.Copy {
+	return s.getReports().ListCopies(subject)
+}
+
 func attachCopies(status *Status, configuration *topology.View, change topology.Change) topology.Change {
-	subject, _ := configuration.FindHistorySubject(change)
-	change.Copies = configuration.SelectEvidence(change, status.listCopies(subject))
-	return change
+	return status.getReports().AttachCopies(&configuration.Configuration, change)
 }
 
 func findHistoryLoss(status *Status, configuration *topology.View, change topology.Change) ids.RangeSet {

@@ -66,7 +66,9 @@ type PlannedOverride struct {
 	// EndOffset is where the appointee's log ends. KnownSavedOffset is a lower bound on what was saved.
 	EndOffset        ids.Offset `json:"end_offset"`
 	KnownSavedOffset ids.Offset `json:"known_saved_offset"`
-	// LostAfter is a time before which every saved record is kept. It is zero if unknown.
+	// MissingRanges holds the records before EndOffset that must be kept, and that neither a reachable node nor the archive has.
+	MissingRanges []topology.OffsetRange `json:"missing_ranges,omitempty"`
+	// LostAfter is a time before which every saved record is kept. It is zero if unknown, or if there are MissingRanges.
 	LostAfter time.Time `json:"lost_after,omitzero"`
 	// LostAfterLSN is the same for the WAL of a database. PlanRecovery leaves it to a caller that can read the log.
 	LostAfterLSN string `json:"lost_after_lsn,omitempty"`
@@ -193,12 +195,13 @@ func planOverride(status *Status, kind topology.Kind, requestedAt time.Time) (*P
 	planned := &PlannedOverride{
 		Appointee: appointee.Name, EndOffset: best.End.Offset, KnownSavedOffset: evidence.GetKnownSaved(&view.Configuration),
 		FormerPrimary: status.Primary, Warning: cmp.Or(describeLivePrimary(status), describeSilentPrimary(status)),
-		HasDatabase: view.LogKind == topology.LogKindPostgres, ReadableOffset: min(best.End.Offset, best.Saved.Offset),
+		MissingRanges: status.findMissingAfterOverride(appointee.ID),
+		HasDatabase:   view.LogKind == topology.LogKindPostgres, ReadableOffset: min(best.End.Offset, best.Saved.Offset),
 	}
 	if status.LogID != ids.DefaultLog { // Its reports follow the round of `default`, which may have waited for a lost node.
 		requestedAt = status.Time
 	}
-	if appointee.LagSeconds != nil && best.End == appointee.node.Report.End { // A cut at damage loses older records.
+	if len(planned.MissingRanges) == 0 && appointee.LagSeconds != nil && best.End == appointee.node.Report.End { // A cut at damage loses older records.
 		planned.LostAfter = requestedAt.Add(-appointee.node.Lag.Staleness).UTC().Truncate(time.Millisecond)
 	}
 	return planned, nil
@@ -228,8 +231,16 @@ func (p *RecoveryPlan) RestrictTo(current *RecoveryPlan) {
 		case log.Override != nil && needed.Override.KnownSavedOffset > max(log.Override.KnownSavedOffset, needed.Override.EndOffset):
 			log.Error = fmt.Sprintf("the plan has known_saved_offset %d, but offset %d is now known to be saved",
 				log.Override.KnownSavedOffset, needed.Override.KnownSavedOffset)
+		case log.Override != nil && !includesRanges(log.Override.MissingRanges, needed.Override.MissingRanges):
+			log.Error = fmt.Sprintf("no reachable node has %s, which is more than the plan's missing_ranges", topology.FormatRanges(needed.Override.MissingRanges))
 		}
 	}
+}
+
+func includesRanges(ranges, included []topology.OffsetRange) bool {
+	return !slices.ContainsFunc(included, func(part topology.OffsetRange) bool {
+		return !slices.ContainsFunc(ranges, func(whole topology.OffsetRange) bool { return whole.First <= part.First && part.End <= whole.End })
+	})
 }
 
 // ExecuteRecovery commits the logs of plan that have no Error. It sets the Error of each log that fails, and returns those errors.

@@ -50,6 +50,7 @@ func TestConfirmedRecoveryPlanGoesNoFurtherThanACurrentOne(t *testing.T) {
 		"the plan has log_id":   func(current *RecoveryPlan) { current.Logs[0].LogID++ },
 		"needs no override":     func(current *RecoveryPlan) { current.Logs[0].Override = nil },
 		"more standbys run now": func(current *RecoveryPlan) { current.Logs[0].SyncStandbys = nil },
+		"missing_ranges":        func(current *RecoveryPlan) { current.Logs[0].Override.MissingRanges = []topology.OffsetRange{{End: 1}} },
 		"now known to be saved": func(current *RecoveryPlan) { current.Logs[0].Override.KnownSavedOffset++ },
 	} {
 		confirmed, current := planSiteLoss(), planSiteLoss()

@@ -24,7 +24,7 @@ type SiteLossReport struct {
 type LogPrediction struct {
 	Name string `json:"name"`
 	topology.SiteLossPrediction
-	// LossSeconds is the lag of the best surviving replica. It is nil if that is unknown, or if the log needs no override.
+	// LossSeconds is the lag of the best surviving replica. It is nil if that is unknown, if the log needs no override, or if older records are missing too.
 	LossSeconds *float64 `json:"loss_seconds,omitempty"`
 }
 
@@ -36,6 +36,7 @@ var outcomeGrades = []struct {
 }{
 	{topology.OutcomeNoWrites, SeverityCritical, "could take no writes"},
 	{topology.OutcomeNeedsOverride, SeverityWarning, "would need an override"},
+	{topology.OutcomeLosesHistory, SeverityWarning, "would lose older records"},
 	{topology.OutcomeNeedsOperator, SeverityWarning, "would wait for an operator"},
 	{topology.OutcomeContinues, SeverityOK, "would continue"},
 }
@@ -91,8 +92,9 @@ func predictLog(status *Status, site string) LogPrediction {
 	}
 	view := status.Configuration
 	prediction := LogPrediction{Name: status.Log}
-	prediction.SiteLossPrediction = view.PredictSiteLoss(site, isRunning, view.IsFailoverPaused(status.Time))
-	if prediction.Outcome != topology.OutcomeNeedsOverride {
+	missing := status.getCoverage().FindMissing(func(member *topology.Member) bool { return member.Site != site })
+	prediction.SiteLossPrediction = view.PredictSiteLoss(site, isRunning, view.IsFailoverPaused(status.Time), missing)
+	if prediction.Outcome != topology.OutcomeNeedsOverride || len(missing) > 0 {
 		return prediction
 	}
 	for _, member := range status.Members {

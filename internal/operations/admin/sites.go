@@ -43,12 +43,8 @@ func findUnprotectedLog(status *Status) string {
 	if configuration.LacksSyncSites() {
 		return fmt.Sprintf("the commit set to span %d sites", siteCount)
 	}
-	sites := configuration.ListMemberSites(func(member *topology.Member) bool {
-		found := status.FindMember(member.Name)
-		return found != nil && found.Complete
-	})
-	if len(sites) < siteCount {
-		return fmt.Sprintf("members in %d sites to have the whole history window", siteCount)
+	if unprotected := status.getCoverage().FindUnprotected(); len(unprotected) > 0 {
+		return fmt.Sprintf("members in %d sites to have %s", siteCount, topology.FormatRanges(topology.ListOffsetRanges(unprotected)))
 	}
 	return ""
 }

@@ -20,15 +20,32 @@ func newSitesStatus() *Status {
 		configuration.Members = append(configuration.Members, member)
 		configuration.Nodes = append(configuration.Nodes, topology.Node{Name: member.Name, Site: site, SyncEligible: true})
 		configuration.Witnesses = append(configuration.Witnesses, topology.Witness{Site: site})
-		status.Members = append(status.Members, MemberStatus{Name: member.Name, Reachable: true, Connected: true, Complete: true})
+		node := &wire.NodeStatus{Copy: topology.Copy{Member: member.ID, IsCurrent: index < 2}}
+		if node.Copy.IsCurrent {
+			node.Report.Process = configuration.CommitSet[index]
+		}
+		status.Members = append(status.Members, MemberStatus{ID: member.ID, Name: member.Name, Reachable: true, Connected: true, Complete: true, node: node})
+		setStoredRange(node, 0, 1000)
 	}
 	return status
+}
+
+func setStoredRange(node *wire.NodeStatus, first, end ids.Offset) {
+	stored := newRange(first, end)
+	node.Copy.Ranges, node.Copy.Saved = ids.RangeSet{stored}, stored.End
+	node.Report.First, node.Report.End, node.Report.Saved = stored.First, stored.End, stored.End
+}
+
+// startRemoteCopies leaves east-1 and west-1 only the end of the log.
+func startRemoteCopies(status *Status) {
+	setStoredRange(status.Members[1].node, 900, 1000)
+	setStoredRange(status.Members[2].node, 900, 1000)
 }
 
 func TestStatusShowsWhereALogFallsShortOfSyncSites(t *testing.T) {
 	for expected, alterStatus := range map[string]func(*Status){
 		"":                       func(*Status) {},
-		"sync_sites_pending":     func(status *Status) { status.Members[1].Complete, status.Members[2].Complete = false, false },
+		"sync_sites_pending":     startRemoteCopies,
 		"site_loss_stops_writes": func(status *Status) { status.Configuration.Nodes[2].SyncEligible = false },
 		"witness_placement":      func(status *Status) { status.Configuration.Witnesses[2].Site = "main" },
 	} {
@@ -44,12 +61,24 @@ func TestStatusShowsWhereALogFallsShortOfSyncSites(t *testing.T) {
 
 func TestRaisedSyncSitesIsDoneOnceTwoSitesHaveTheHistory(t *testing.T) {
 	status, change := newSitesStatus(), topology.Change{Kind: topology.KindSetPolicy, Key: "sync_sites", Value: "2"}
-	status.Members[1].Complete, status.Members[2].Complete = false, false
+	startRemoteCopies(status)
 	expectEqual(t, "whether it is done with one site", false, assessProgress(status, change, status.Configuration).Done)
-	status.Members[2].Complete = true
+	setStoredRange(status.Members[2].node, 0, 100)
+	expectContains(t, assessProgress(status, change, status.Configuration).Message, "members in 2 sites to have offsets 100 to 899")
+	setStoredRange(status.Members[2].node, 0, 900)
 	expectEqual(t, "whether it is done with two sites", true, assessProgress(status, change, status.Configuration).Done)
 	status.Configuration.Members[1].Site = "main"
 	expectEqual(t, "whether it is done before the swap", false, assessProgress(status, change, status.Configuration).Done)
+}
+
+func TestSyncSitesCoversTheConsumersHold(t *testing.T) {
+	status := newSitesStatus()
+	startRemoteCopies(status)
+	status.Configuration.TrimOffset, status.Configuration.HasConsumers = 950, true
+	status.primary.Primary = &wire.PrimaryStatus{SavedKnown: true}
+	expectEqual(t, "the wait without a hold", "", findUnprotectedLog(status))
+	status.primary.Primary.Consumers = &wire.ConsumerSummary{Slowest: []wire.ConsumerStatus{{NextOffset: 40}}}
+	expectContains(t, findUnprotectedLog(status), "offsets 40 to 899")
 }
 
 func TestSyncSitesIsNotRaisedWhileOnlyOneSiteAnswers(t *testing.T) {

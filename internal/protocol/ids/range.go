@@ -15,3 +15,8 @@ func (r Range) Contains(position Position) bool {
 func (r Range) ContainsOffset(offset Offset) bool {
 	return r.First.Offset <= offset && offset < r.End.Offset
 }
+
+// RaiseTo returns the best lower bound that p and bound give together.
+func (p Point) RaiseTo(bound Point) Point {
+	return Point{Position: max(p.Position, bound.Position), Offset: max(p.Offset, bound.Offset)}
+}

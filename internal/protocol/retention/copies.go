@@ -26,13 +26,17 @@ func (p *Plan) DescribeCopy(a *Assignment, epoch ids.Epoch) topology.Copy {
 	if a.Contact == Unknown {
 		described.Ranges = everything
 	}
+	mayHaveAnyLog := a.Contact == Unknown && !a.IsNew // Held has only log that is known to exist, and no account shows that of a.
+	if mayHaveAnyLog {
+		described.Held = p.possibleConsumerHold
+	}
 	for index := range p.Assignments {
 		if other := &p.Assignments[index]; other != a && a.Member == topology.ArchiveHolder {
 			described.Held = described.Held.Union(other.Missing)
 		} else if other != a {
 			described.Held = described.Held.Union(other.Held).Union(other.Unconfirmed)
-			if a.Contact == Unknown && !a.IsNew { // Held has only log that is known to exist, and no account shows that of a.
-				described.Held = described.Held.Union(other.ownWindow)
+			if mayHaveAnyLog {
+				described.Held = described.Held.Union(other.possibleClaim)
 			}
 		}
 	}

@@ -94,8 +94,9 @@ type Assignment struct {
 	// Unconfirmed is the log of its own window that it has by a report from before a trim or a shorter window.
 	// It may have lost its disk before that change, so the nodes keep this too while they have the space.
 	Unconfirmed ids.RangeSet
-	// ownWindow is the log that its own window covers, whether or not that is known to exist. It is nil if the member needs a resync.
-	ownWindow ids.RangeSet
+	// possibleClaim is the log that a member's own window or the archive's hold covers, whether or not that is known to exist.
+	// It is nil if the member needs a resync.
+	possibleClaim ids.RangeSet
 	// AwaitingBaseline is the part of Missing that the nodes keep for a member that needs a resync,
 	// until the baseline says that its window is owed that log. Its loss would otherwise not be recorded.
 	AwaitingBaseline ids.RangeSet
@@ -121,8 +122,11 @@ type Plan struct {
 	Available ids.RangeSet
 	// SharedFrom starts the holds that every node fetches, so that any new primary can supply every member.
 	SharedFrom ids.Position
-	// ConsumerHeld is the log that the nodes keep for the consumers.
-	ConsumerHeld ids.RangeSet
+	// ConsumerStart starts the consumers' hold, or is ids.UnboundedPoint. ConsumerHeld is the log that the holders keep for them.
+	ConsumerStart ids.Point
+	ConsumerHeld  ids.RangeSet
+	// possibleConsumerHold is the log that their hold covers, whether or not that is known to exist.
+	possibleConsumerHold ids.RangeSet
 	// Owed is the log that has existed while a window covered it, less the recorded losses.
 	Owed ids.RangeSet
 	// Observed holds, for each window, the part that this term has seen. The rest is owed by the baseline.
@@ -130,7 +134,7 @@ type Plan struct {
 	// IsBaselineCurrent is true if the configuration says what each window is owed. If IsBaselineDue, the primary should propose Baseline.
 	IsBaselineCurrent, IsBaselineDue bool
 	Baseline                         topology.Baseline
-	// Unavailable is the log of a window that only a silent holder can have, and Lost what none is known to have.
+	// Unavailable is the log of a window or of the consumers' hold that only a silent holder can have, and Lost what none is known to have.
 	// Both have what a member that needs a resync may have got since its account.
 	Unavailable, Lost ids.RangeSet
 	// AwaitsListing is true if a node keeps log only because of Holder.IsListingStale.
@@ -159,6 +163,7 @@ func Decide(input *Input) *Plan {
 		}
 	}
 	d.findWindows()
+	d.locateConsumerHold()
 	d.findOwed()
 	d.findMissing()
 	d.findKept()
@@ -219,7 +224,7 @@ func (d *decision) findWindows() {
 			member := configuration.FindMember(a.Member)
 			a.Windows = ListWindows(configuration, member, locate)
 			if member.History != nil && !isAbandoned(member) {
-				a.ownWindow = everything.SelectFrom(a.Windows[1])
+				a.possibleClaim = everything.SelectFrom(a.Windows[1])
 			}
 		}
 	}
@@ -227,8 +232,12 @@ func (d *decision) findWindows() {
 		return
 	}
 	first := d.locate(topology.HistoryWindow{UntilTrim: true}, configuration.Archive.StartOffset)
+	if d.hasStartedArchive() {
+		unarchived := ids.NewSuffix(d.archive.getEndPoint()).Union(d.archive.Holes)
+		d.archive.possibleClaim = unarchived.Subtract(configuration.GetLostRanges()).SelectFrom(first)
+	}
 	for _, start := range append(slices.Clip(d.Windows), d.Locate(configuration.GetArchiveWindow(), 0)) {
-		d.archive.Windows = append(d.archive.Windows, ids.Point{Position: max(start.Position, first.Position), Offset: max(start.Offset, first.Offset)})
+		d.archive.Windows = append(d.archive.Windows, start.RaiseTo(first))
 	}
 }
 
@@ -257,7 +266,9 @@ func (d *decision) findOwed() {
 		// A member that needs a resync is sent no log, so nobody waits for a newer account.
 		isExhaustive = isExhaustive && (holder.Contact >= Reachable || holder.Contact == Silent && isAbandoned(member))
 	}
-	windows := d.Windows
+	held := d.listConsumerClaims()
+	claimed := slices.Concat(d.Windows, held)
+	windows := claimed
 	if d.hasStartedArchive() {
 		windows = slices.Concat(windows, d.archive.Windows)
 	}
@@ -272,7 +283,8 @@ func (d *decision) findOwed() {
 		d.Owed, absent = d.Owed.Union(account.owed), absent.Union(account.lacked)
 		d.Plan.Observed = append(d.Plan.Observed, Observation{account.window, account.observed})
 	}
-	if isExhaustive {
+	lackedByWindows, lackedByHold := absent, held.Select(lacked.Subtract(GetRecordedLosses(d.Configuration)))
+	if absent = absent.Union(lackedByHold); isExhaustive {
 		d.Lost = windows.Select(absent.Subtract(silent)).Union(d.selectEarlyUnreadable(lacked.Subtract(silent))).SelectRecords()
 	}
 	possible := later.Subtract(recorded).Union(unknown).Union(silent)
@@ -281,9 +293,10 @@ func (d *decision) findOwed() {
 			possible = possible.Union(a.Windows.Select(absent)) // It may have copied that since its account.
 		}
 	}
-	d.Unavailable = d.Windows.Select(absent.Subtract(d.Lost).Union(possible).Subtract(d.Available)).SelectRecords()
+	d.Unavailable = claimed.Select(absent.Subtract(d.Lost).Union(possible).Subtract(d.Available)).SelectRecords()
 	d.existing = d.Available.Union(silent).Union(absent)
-	d.reviewBaseline(accounts, confirmed, absent.Subtract(possible))
+	d.reviewBaseline(accounts, confirmed, lackedByWindows.Subtract(possible))
+	d.Owed = d.Owed.Union(held.Select(d.Available)).Union(lackedByHold)
 }
 
 // selectEarlyUnreadable returns the part of set that archive_age covers before the start of the archive's windows, and whose object is unreadable.

@@ -17,8 +17,9 @@
 //     what its own window covers, unless they are short of space.
 //  6. Log that existed while a window covered it is owed to that window. If no holder has it, it is
 //     lost. The configuration's baseline says which that is, and none is given up before it does.
-//  7. Every node keeps and fetches the log from the slowest consumer's cursor on.
+//  7. Every node keeps and fetches the log from the slowest consumer's cursor on. The archive keeps it, and it is owed.
 //
 // The primary runs Decide, and sends each member its part. It also sends a wire.Ledger to the wait
-// set, from which the next primary comes. See journal/retention.md.
+// set, from which the next primary comes. An operator's command reads the same account from
+// the nodes' Reports, as a Coverage. See journal/retention.md and journal/coverage.md.
 package retention

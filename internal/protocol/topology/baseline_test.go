@@ -75,10 +75,10 @@ func TestRetirementWaitsForLogThatTheMemberMayHaveJustCopied(t *testing.T) {
 	current := newHistoryConfiguration(t)
 	current.Members[4].History = nil
 	copies := []Copy{makeCopy(1, 900, 1000), makeCopy(2, 950, 1000), makeCopy(5, 950, 1000)}
-	if current.MayLeave(&current.Members[4], copies, 4) {
+	if current.MayLeave(&current.Members[4], copies, ids.UnboundedPoint, 4) {
 		t.Error("it may leave offsets 900 to 949 with one copy")
 	}
-	if !current.MayLeave(&current.Members[4], append(copies, makeCopy(3, 900, 1000)), 4) {
+	if !current.MayLeave(&current.Members[4], append(copies, makeCopy(3, 900, 1000)), ids.UnboundedPoint, 4) {
 		t.Error("it may not leave, although the window has two other copies")
 	}
 }

@@ -60,9 +60,9 @@ func (c *Configuration) GetTrimOffset(member *Member) ids.Offset {
 	return c.GetStartOffset(member.GetScope())
 }
 
-// keepsWindow reports whether a member whose own window is own covers window.
+// KeepsWindow reports whether a member whose own window is own covers window.
 // Either may be nil, for the policy's window alone.
-func (c *Configuration) keepsWindow(own, window *HistoryWindow) bool {
+func (c *Configuration) KeepsWindow(own, window *HistoryWindow) bool {
 	if window == nil {
 		return true
 	}
@@ -101,7 +101,7 @@ func (c *Configuration) FindHistorySubject(change Change) (holder ids.MemberID, 
 		return member.ID, true
 	case member != nil && change.Kind == KindSetMember && change.Key == "history":
 		window, err := parseMemberHistory(change.Value)
-		return member.ID, err == nil && !c.keepsWindow(window, member.History)
+		return member.ID, err == nil && !c.KeepsWindow(window, member.History)
 	}
 	return 0, false
 }
@@ -117,6 +117,8 @@ type assessment struct {
 	reachable ids.RangeSet
 	// policyStart and ownStart are the best bounds that any report gives for the subject's windows.
 	policyStart, ownStart ids.Point
+	// consumerStart starts the consumers' hold, which with the policy's window is the common log. Only MayLeave sets it.
+	consumerStart ids.Point
 	// latestPolicyStart is the opposite bound, which only a process of the commit set knows. Any other measures from too early an end.
 	latestPolicyStart *ids.Point
 	// hasSuccessor is true if another holder claims all of the subject's own window. A shorter
@@ -142,10 +144,6 @@ func (a *assessment) subtractPolicyLog(set, kept ids.RangeSet) ids.RangeSet {
 	return remaining
 }
 
-func raisePoint(point *ids.Point, bound ids.Point) {
-	*point = ids.Point{Position: max(point.Position, bound.Position), Offset: max(point.Offset, bound.Offset)}
-}
-
 // selectOwnWindows returns the part of set that the own window of a member other than excluded may cover.
 func (c *Configuration) selectOwnWindows(set ids.RangeSet, excluded ids.MemberID, copies []Copy) (covered ids.RangeSet) {
 	for _, member := range c.Members {
@@ -161,13 +159,13 @@ func (c *Configuration) selectOwnWindows(set ids.RangeSet, excluded ids.MemberID
 	return covered
 }
 
-// newUnknownCopy assumes that a holder without a report has everything.
-func newUnknownCopy(holder ids.MemberID) Copy {
+// NewUnknownCopy assumes that a holder without a report has everything.
+func NewUnknownCopy(holder ids.MemberID) Copy {
 	return Copy{Member: holder, Ranges: ids.NewSuffix(ids.Point{}), IsSilent: true}
 }
 
 func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assessment {
-	a := assessment{subject: newUnknownCopy(subject), ownStart: ids.UnboundedPoint}
+	a := assessment{subject: NewUnknownCopy(subject), ownStart: ids.UnboundedPoint}
 	if own := findElement(copies, func(entry Copy) bool { return entry.Member == subject }); own != nil {
 		a.subject = *own
 		a.subject.Ranges = own.Ranges.Union(own.Damaged)
@@ -186,7 +184,7 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 	if subject == ArchiveHolder {
 		a.hasSuccessor, a.hiddenEnd = c.isWindowKeptWithout(subject, new(c.GetArchiveWindow())), c.TrimOffset
 		if a.ownStart = (ids.Point{Offset: c.ForcedTrimOffset}); a.subject.Epoch == c.Epoch {
-			raisePoint(&a.ownStart, a.subject.OwnStart)
+			a.ownStart = a.ownStart.RaiseTo(a.subject.OwnStart)
 		}
 	}
 	var window *HistoryWindow
@@ -204,7 +202,7 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 		member := c.FindMember(entry.Member)
 		if entry.IsCurrent && entry.Epoch == c.Epoch {
 			a.latestPolicyStart = cmp.Or(a.latestPolicyStart, new(ids.Point))
-			raisePoint(a.latestPolicyStart, entry.LatestPolicyStart)
+			*a.latestPolicyStart = a.latestPolicyStart.RaiseTo(entry.LatestPolicyStart)
 		}
 		if !entry.IsSilent {
 			a.reachable = a.reachable.Union(entry.Ranges)
@@ -225,24 +223,24 @@ func (c *Configuration) HasWindowSuccessor(member *Member) bool {
 
 func (c *Configuration) isWindowKeptWithout(subject ids.MemberID, window *HistoryWindow) bool {
 	return slices.ContainsFunc(c.Members, func(other Member) bool {
-		return other.ID != subject && !other.Retiring && other.State != StateNeedsResync && c.keepsWindow(other.History, window)
+		return other.ID != subject && !other.Retiring && other.State != StateNeedsResync && c.KeepsWindow(other.History, window)
 	})
 }
 
 // addHolder counts entry as a copy. window is the subject's own, or nil.
 func (a *assessment) addHolder(c *Configuration, entry Copy, window *HistoryWindow) {
 	a.holders, a.covered = append(a.holders, entry), a.covered.Union(entry.GetSavedRanges())
-	raisePoint(&a.policyStart, entry.PolicyStart)
+	a.policyStart = a.policyStart.RaiseTo(entry.PolicyStart)
 	switch member := c.FindMember(entry.Member); {
 	case window == nil:
 	case member == nil:
 		if !a.hasSuccessor && c.GetArchiveWindow().Includes(*window) {
 			a.hasSuccessor, a.archive, a.archiveStart = true, &entry, c.Archive.StartOffset
 		}
-	case c.keepsWindow(nil, window):
-		raisePoint(&a.ownStart, entry.PolicyStart)
-	case c.keepsWindow(member.History, window):
-		raisePoint(&a.ownStart, entry.OwnStart)
+	case c.KeepsWindow(nil, window):
+		a.ownStart = a.ownStart.RaiseTo(entry.PolicyStart)
+	case c.KeepsWindow(member.History, window):
+		a.ownStart = a.ownStart.RaiseTo(entry.OwnStart)
 	}
 }
 
@@ -288,8 +286,13 @@ func (a *assessment) findLastCopies() ids.RangeSet {
 	return only.SelectFrom(a.policyStart).Union(only.Intersect(a.subject.Held)).Union(a.findWindowLoss()).SelectRecords()
 }
 
-// hasCopies reports whether count other members have each record of the policy's window which the subject has, or may
-// have got since its report.
+// hasCommonLog reports whether count of copies have each record of log that every member must keep.
+func (a *assessment) hasCommonLog(log ids.RangeSet, copies []ids.RangeSet, count int) bool {
+	lacking := SelectUnderreplicated(log, copies, count)
+	return len(lacking.SelectFrom(a.policyStart).SelectRecords()) == 0 && len(lacking.SelectFrom(a.consumerStart).SelectRecords()) == 0
+}
+
+// hasCopies reports whether count other members have the common log which the subject has, or may have got since its report.
 func (a *assessment) hasCopies(count int) bool {
 	var copies []ids.RangeSet
 	for _, holder := range a.holders {
@@ -297,10 +300,10 @@ func (a *assessment) hasCopies(count int) bool {
 			copies = append(copies, holder.GetSavedRanges())
 		}
 	}
-	return len(SelectUnderreplicated(a.subject.Ranges.Union(a.reachable).SelectFrom(a.policyStart), copies, count).SelectRecords()) == 0
+	return a.hasCommonLog(a.subject.Ranges.Union(a.reachable), copies, count)
 }
 
-// hasSiteCopies reports whether other members have the reachable log of the policy's window in sync_sites sites.
+// hasSiteCopies reports whether other members have the reachable common log in sync_sites sites.
 // A silent subject is no copy itself, so it waits only for the sites that answer.
 func (a *assessment) hasSiteCopies(c *Configuration) bool {
 	copies := map[string]ids.RangeSet{}
@@ -313,8 +316,7 @@ func (a *assessment) hasSiteCopies(c *Configuration) bool {
 	if a.subject.IsSilent {
 		siteCount = min(siteCount, len(copies))
 	}
-	window := a.reachable.Intersect(a.subject.Ranges).SelectFrom(a.policyStart)
-	return len(SelectUnderreplicated(window, slices.Collect(maps.Values(copies)), siteCount).SelectRecords()) == 0
+	return a.hasCommonLog(a.reachable.Intersect(a.subject.Ranges), slices.Collect(maps.Values(copies)), siteCount)
 }
 
 // SelectEvidence returns the part of copies on which the outcome of change depends. It is
@@ -333,7 +335,7 @@ func (c *Configuration) SelectEvidence(change Change, copies []Copy) []Copy {
 		return slices.Equal(left.Ranges, right.Ranges) && slices.Equal(left.Hidden, right.Hidden)
 	}
 	if !slices.ContainsFunc(copies, func(entry Copy) bool { return entry.Member == subject }) {
-		copies = append(slices.Clip(copies), newUnknownCopy(subject))
+		copies = append(slices.Clip(copies), NewUnknownCopy(subject))
 	}
 	evidence := slices.Clone(copies)
 	expectedLoss := findLoss(evidence)
@@ -367,14 +369,15 @@ func (c *Configuration) findAssessedLoss(a *assessment, change Change) ids.Range
 	if a.latestPolicyStart == nil {
 		return a.findWindowLoss().SelectRecords()
 	}
-	raisePoint(a.latestPolicyStart, a.policyStart)
+	*a.latestPolicyStart = a.latestPolicyStart.RaiseTo(a.policyStart)
 	return a.subtractPolicyLog(a.findWindowLoss(), ids.NewSuffix(*a.latestPolicyStart)).SelectRecords()
 }
 
-// MayLeave reports whether the removal of the retiring member can complete. A reachable one first
-// waits for the policy's window to have its copies, as far as holderCount other members allow, and to be in sync_sites sites.
-func (c *Configuration) MayLeave(member *Member, copies []Copy, holderCount int) bool {
+// MayLeave reports whether the removal of the retiring member can complete. A reachable one first waits for the policy's window
+// and the log from consumerStart on to have their copies, as far as holderCount other members allow, and to be in sync_sites sites.
+func (c *Configuration) MayLeave(member *Member, copies []Copy, consumerStart ids.Point, holderCount int) bool {
 	a := c.assessCopies(member.ID, copies)
+	a.consumerStart = consumerStart
 	// The witnesses pass on a node's permission after a short silence, but it applies only where no move can keep the log.
 	isMovable := member.AwaitsGuard && !a.subject.IsSilent && c.HasWindowSuccessor(member)
 	if (!member.MayLoseHistory || isMovable) && len(a.findLastCopies()) > 0 {

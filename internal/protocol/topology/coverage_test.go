@@ -300,7 +300,7 @@ func TestReachableMemberRetiresOnceTheWindowHasItsCopies(t *testing.T) {
 		if next, err := Apply(current, change); err != nil || (next.FindMember(4) == nil) != test.isRemoved {
 			t.Errorf("%s: the removal ends with %v, expected it to be complete: %t", name, err, test.isRemoved)
 		}
-		if actual := current.MayLeave(current.FindMember(4), test.reports, len(current.Members)-1); actual != test.mayLeave {
+		if actual := current.MayLeave(current.FindMember(4), test.reports, ids.UnboundedPoint, len(current.Members)-1); actual != test.mayLeave {
 			t.Errorf("%s: MayLeave returns %t, expected %t", name, actual, test.mayLeave)
 		}
 	}

@@ -247,7 +247,7 @@ func TestPermissionFromTheWitnessesLapsesWhileAMoveCanKeepTheWindow(t *testing.T
 		return copies
 	}
 	mayLeave := func(isSilent bool) bool {
-		return current.MayLeave(current.FindMemberByName("east-1"), listCopies(isSilent), 3)
+		return current.MayLeave(current.FindMemberByName("east-1"), listCopies(isSilent), ids.UnboundedPoint, 3)
 	}
 	require.Equal(t, "whether it may leave while it is silent, and once it answers", []bool{mayLeave(true), mayLeave(false)}, []bool{true, false})
 
@@ -272,11 +272,11 @@ func TestPrimaryGuardsARemovalThatHadNoEvidence(t *testing.T) {
 		}
 		return copies
 	}
-	require.Equal(t, "whether it may leave", current.MayLeave(current.FindMemberByName("east-1"), listCopies(), 3), false)
+	require.Equal(t, "whether it may leave", current.MayLeave(current.FindMemberByName("east-1"), listCopies(), ids.UnboundedPoint, 3), false)
 
 	current = applyChanges(t, current, Change{Kind: KindRemoveStandby, Name: "east-1", AllowHistoryLoss: true},
 		Change{Kind: KindSetCommitSet, CommitSet: current.CommitSet})
-	require.Equal(t, "whether it may leave with permission", current.MayLeave(current.FindMemberByName("east-1"), listCopies(), 3), true)
+	require.Equal(t, "whether it may leave with permission", current.MayLeave(current.FindMemberByName("east-1"), listCopies(), ids.UnboundedPoint, 3), true)
 	current = applyChanges(t, current, Change{Kind: KindFinishRemoval, Name: "east-1", AllowHistoryLoss: true, Copies: listCopies()})
 	require.Equal(t, "the recorded loss", current.GetLostRanges(), ids.NewRangeSet(ids.Range{End: newPoint(100)}))
 }

@@ -77,7 +77,7 @@ func removeStandby(c *Configuration, change Change) error {
 	}
 	// A member stays until the primary has had the other copies verified. A silent one need not, unless it has log that the commit set lacks.
 	subject := c.assessCopies(member.ID, change.Copies).subject
-	hasOlderLog := !c.keepsWindow(nil, member.History) || len(member.SelectFormerWindow(subject.Ranges)) > 0
+	hasOlderLog := !c.KeepsWindow(nil, member.History) || len(member.SelectFormerWindow(subject.Ranges)) > 0
 	id, mayLeave := member.ID, subject.IsSilent && !member.AwaitsGuard && (change.AllowHistoryLoss || !hasOlderLog)
 	member.Retiring, member.IsDraining = true, change.HasOtherLogs && c.Log == ids.DefaultLog
 	c.completeRemovals(func(member Member) bool { return member.ID == id && mayLeave })
@@ -178,11 +178,11 @@ func (c *Configuration) setMemberHistory(member *Member, value string, copies []
 	if window == member.History || window != nil && member.History != nil && *window == *member.History {
 		return ErrAlreadyDone
 	}
-	if !c.keepsWindow(window, member.History) {
+	if !c.KeepsWindow(window, member.History) {
 		member.ShortenedEpoch, member.ShortenedEnd = c.Epoch+1, ids.Point{}
 		for _, entry := range copies {
 			if entry.Member == member.ID && !entry.IsSilent && entry.Epoch == c.Epoch || entry.IsCurrent {
-				raisePoint(&member.ShortenedEnd, entry.Ranges.GetEnd())
+				member.ShortenedEnd = member.ShortenedEnd.RaiseTo(entry.Ranges.GetEnd())
 			}
 		}
 	}

@@ -1,6 +1,10 @@
 package topology
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
 
 // SiteLossOutcome is what the loss of a site does to one log.
 type SiteLossOutcome string
@@ -11,6 +15,8 @@ const (
 	OutcomeContinues SiteLossOutcome = "continues"
 	// OutcomeNeedsOperator means that nothing is lost, but that writes wait for a lower policy or the end of a pause.
 	OutcomeNeedsOperator SiteLossOutcome = "needs_operator"
+	// OutcomeLosesHistory replaces the two above if only the site has older records that must be kept.
+	OutcomeLosesHistory SiteLossOutcome = "loses_history"
 	// OutcomeNeedsOverride means that only KindAllowDataLoss can appoint a primary.
 	OutcomeNeedsOverride SiteLossOutcome = "needs_override"
 	// OutcomeNoWrites means that no change can restore writes.
@@ -24,6 +30,8 @@ type SiteLossPrediction struct {
 	// SyncStandbys and SyncSites are set if writes need that key lowered to this value.
 	SyncStandbys *int `json:"sync_standbys,omitempty"`
 	SyncSites    *int `json:"sync_sites,omitempty"`
+	// MissingRanges holds the records that must be kept, and that only the site has, up to where the survivors' logs end.
+	MissingRanges []OffsetRange `json:"missing_ranges,omitempty"`
 }
 
 // FitPolicy returns the highest sync_standbys and sync_sites that the available members can meet under primary.
@@ -47,7 +55,17 @@ func (c *Configuration) FitPolicy(primary *Member, isAvailable func(*Member) boo
 }
 
 // PredictSiteLoss says what becomes of the log if site is lost now. isRunning reports on a node or witness by name.
-func (c *View) PredictSiteLoss(site string, isRunning func(name string) bool, isFailoverPaused bool) SiteLossPrediction {
+// missing is the log that must be kept, and that no holder outside site has.
+func (c *View) PredictSiteLoss(site string, isRunning func(name string) bool, isFailoverPaused bool, missing ids.RangeSet) SiteLossPrediction {
+	prediction := c.predictWrites(site, isRunning, isFailoverPaused)
+	prediction.MissingRanges = ListOffsetRanges(missing)
+	if len(prediction.MissingRanges) > 0 && (prediction.Outcome == OutcomeContinues || prediction.Outcome == OutcomeNeedsOperator) {
+		prediction.Outcome = OutcomeLosesHistory
+	}
+	return prediction
+}
+
+func (c *View) predictWrites(site string, isRunning func(name string) bool, isFailoverPaused bool) SiteLossPrediction {
 	survives := func(member *Member) bool { return member.Site != site && isRunning(member.Name) }
 	survivors := slices.DeleteFunc(c.ListMembersInOrder(), func(member *Member) bool { return !survives(member) })
 	holders := slices.DeleteFunc(slices.Clone(c.CommitSet), func(process Process) bool {

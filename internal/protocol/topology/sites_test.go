@@ -53,7 +53,7 @@ func TestMemberLeavesOnlyOnceItsLogIsInEnoughSites(t *testing.T) {
 				Ranges: ids.RangeSet{{First: ids.Point{Position: ids.Position(first), Offset: ids.Offset(first)}, End: end}},
 			})
 		}
-		return current.MayLeave(leaving, copies, 4)
+		return current.MayLeave(leaving, copies, ids.UnboundedPoint, 4)
 	}
 	for _, isSilent := range []bool{false, true} {
 		require.Equal(t, "whether it may leave while only main has the history", mayLeave(900, isSilent), false)

@@ -22,6 +22,8 @@ const (
 	GateRehearsalSourceState
 	// GateImplicitGrants: a revocation from a name without grants leaves it at most read and append.
 	GateImplicitGrants
+	// GateCoverage has only fields of reports, which an older build ignores. They are written at any version.
+	GateCoverage
 )
 
 // Definition is a row of Gates.
@@ -41,6 +43,10 @@ var Gates = [...]Definition{
 	GateRehearsalCommand:       {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalCommand.rehearsal_term"}},
 	GateRehearsalMetadata:      {Since: rehearsalVersion},
 	GateRehearsalSourceState:   {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalSourceState.rehearsal_version"}},
+	GateCoverage: {Since: 2, Additions: []string{
+		"protocol/wire.NodeStatus.last_plan", "protocol/wire.LastPlan.epoch", "protocol/wire.LastPlan.absent", "protocol/wire.LastPlan.held_offset",
+		"protocol/topology.OutcomeLosesHistory", "protocol/topology.SiteLossPrediction.missing_ranges",
+	}},
 }
 
 // IsOpen reports whether a writer uses the new form while the cluster version active is in effect.

@@ -44,6 +44,8 @@ type NodeStatus struct {
 	// unless the node is a confirmed member.
 	Copy     topology.Copy  `json:"copy,omitzero"`
 	Backfill BackfillStatus `json:"backfill"`
+	// LastPlan is nil unless the process has heard from a primary.
+	LastPlan *LastPlan `json:"last_plan,omitempty"`
 	// Detached holds the ranges that it stores before a gap in its log.
 	Detached []ids.Range `json:"detached,omitempty"`
 	// Archive is set if the cluster has one.
@@ -56,6 +58,13 @@ type NodeStatus struct {
 	FailedReplicas []ReplicaFailure `json:"failed_replicas,omitempty"`
 	// Drain is set there too, while the node is draining.
 	Drain *DrainStatus `json:"drain,omitempty"`
+}
+
+// LastPlan has those fields of a node's latest Directory that say what must be kept. Older builds ignore it, so it is written at any cluster version.
+type LastPlan struct {
+	Epoch      ids.Epoch    `json:"epoch,omitempty"`
+	Absent     ids.RangeSet `json:"absent,omitempty"`
+	HeldOffset *ids.Offset  `json:"held_offset,omitempty"`
 }
 
 // MaxFailedReplicas bounds NodeStatus.FailedReplicas.
