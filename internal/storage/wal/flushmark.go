@@ -66,9 +66,8 @@ func (m *manifest) selectDurableMark(last segment, mark flushMark) flushMark {
 }
 
 // hasGap reports whether the journal proves that log was durable which it cannot replay onto state.
-// The entries may be those of a truncated log if the manifest, and so the fence, was lost.
 func (c *journalContent) hasGap(state State, m *manifest) bool {
-	return m.hasFirst && !m.isTruncating && c.mark.end.Position > c.computeReplayedState(state).End.Position
+	return c.describesLog(m) && c.mark.end.Position > c.computeReplayedState(state).End.Position
 }
 
 func (c *journalContent) computeReplayedState(state State) State {

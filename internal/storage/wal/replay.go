@@ -125,9 +125,15 @@ func selectContent(entries []journalEntry, fence journalFence) journalContent {
 	return content
 }
 
-// selectSaved returns the saved point, unless the entries may be those of a truncated log, as in hasGap.
+// describesLog reports whether the marks and the saved point are those of the log that m belongs to. Without its fence, the entries may be those
+// of a truncated log. A generation that breaks rule 6 shows that the log's directory is an older copy, whose tail may have been truncated since.
+func (c *journalContent) describesLog(m *manifest) bool {
+	return m.hasFirst && !m.isTruncating && c.generation <= m.fence.generation+1
+}
+
+// selectSaved returns the saved point, if the entries describe the log.
 func (c *journalContent) selectSaved(m *manifest) ids.Point {
-	if !m.hasFirst || m.isTruncating {
+	if !c.describesLog(m) {
 		return ids.Point{}
 	}
 	return c.saved

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
@@ -117,4 +118,39 @@ func TestSavedPointOfTheJournalDoesNotMakeUncertainTermsExact(t *testing.T) {
 		require.Equal(t, "end of the exact terms", exactEnd, log.getPoint(2))
 	}
 	log.repairAll(t)
+}
+
+func TestNewerJournalDoesNotVouchForAnOlderCopyOfALogsDirectory(t *testing.T) {
+	t.Parallel()
+	logs := newSharingLogs(t, 2)
+	log, memory, keptCount := logs[1], logs[0].memory, len(logs[1].batches)
+	appendAndFlush(t, log.Log, log.addRecords(100))
+	copiedEnd, copied := log.GetState(), map[string][]byte{}
+	names, err := memory.List(log.directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		path := filepath.Join(log.directory, name)
+		copied[path], err = vfs.ReadFile(memory, path)
+		require.NoError(t, err)
+	}
+
+	logs = crashAndRecoverLogs(t, logs)
+	log = logs[1]
+	require.NoError(t, log.Truncate(log.getPoint(keptCount)))
+	log.batches = log.batches[:keptCount]
+	appendAndFlush(t, log.Log, log.addTermStart())
+	maintainUntilIdle(t, logs[0].Log)
+	for range 3 {
+		log.SetJournalSaved(log.getEnd())
+		appendAndJournalTogether(t, 300, log)
+	}
+	memory.Crash()
+	for path, content := range copied {
+		require.NoError(t, vfs.WriteFileAtomic(memory, path, content))
+	}
+
+	recovered := recoverLogs(t, memory, logs)[1]
+	require.Equal(t, "End", recovered.GetState().End, copiedEnd.End)
+	require.Equal(t, "Terms", recovered.GetState().Terms, copiedEnd.Terms)
+	require.Equal(t, "whether the discarded batch counts as saved", recovered.GetSaved().Position >= copiedEnd.End.Position, false)
 }
