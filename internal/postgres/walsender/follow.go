@@ -94,6 +94,7 @@ func (s *stream) sendRecords(ctx context.Context, reader *client.Reader) error {
 		if err != nil {
 			return err
 		}
+		s.lag.noteRead(record, reader.GetSavedOffset())
 		if len(s.wal) == 0 {
 			s.appendTime = record.Time
 		}

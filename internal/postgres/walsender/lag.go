@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -31,6 +32,8 @@ type lagTracker struct {
 	// replayLSN is 0 for a client that replays nothing, such as pg_receivewal.
 	replayLSN, logEndLSN uint64
 	marks                []mark
+	// unreadSince is zero unless the node has saved records that the stream has yet to read. They were appended then or later.
+	unreadSince time.Time
 	// node is where the stream reads.
 	node string
 }
@@ -39,6 +42,15 @@ func (t *lagTracker) setNode(node string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.node = node
+}
+
+// noteRead takes each record that the stream reads, and the saved offset of its node.
+func (t *lagTracker) noteRead(record client.Record, savedOffset client.Offset) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.unreadSince = (time.Time{}); record.Offset+1 < savedOffset {
+		t.unreadSince = record.Time
+	}
 }
 
 // noteSent takes the next WAL of the stream, and the end of the log as far as the stream knows it.
@@ -76,7 +88,7 @@ func (t *lagTracker) noteReplayed(lsn uint64) {
 func (t *lagTracker) getLag(members []admin.MemberStatus) wire.ReplicaLag {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	lag := wire.ReplicaLag{ReplayLSN: t.replayLSN, LagBytes: t.logEndLSN - min(t.logEndLSN, t.replayLSN)}
+	lag := wire.ReplicaLag{ReplayLSN: t.replayLSN, LagBytes: t.logEndLSN - min(t.logEndLSN, t.replayLSN), PendingSince: t.unreadSince}
 	if len(t.marks) > 0 {
 		lag.PendingSince = t.marks[0].appendTime
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -27,4 +28,15 @@ func TestLagOfAPausedReplicaHasBoundedMarksAndIsNeverUnderstated(t *testing.T) {
 	tracker.noteReplayed(count)
 	members := []admin.MemberStatus{{Name: "east-1", LagSeconds: new(7.0)}, {Name: "east-2", LagSeconds: new(9.0)}}
 	require.Equal(t, "the lag behind a lagging node", tracker.getLag(members), wire.ReplicaLag{ReplayLSN: count, Lag: 7 * time.Second})
+}
+
+func TestLagIncludesSavedWALThatTheStreamHasNotRead(t *testing.T) {
+	var tracker lagTracker
+	appendTime := time.Now().Add(-time.Minute)
+	for savedOffset, expected := range map[client.Offset]time.Time{100: appendTime, 8: {}} {
+		tracker.noteRead(client.Record{Offset: 7, Time: appendTime}, savedOffset)
+		tracker.noteSent(mark{50, appendTime}, 50)
+		tracker.noteReplayed(50)
+		require.Equal(t, "PendingSince", tracker.getLag(nil).PendingSince, expected)
+	}
 }
