@@ -25,6 +25,7 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -126,7 +127,7 @@ func (s *sender) exchangeFrames(t *testing.T, to wire.Endpoint, service wire.Ser
 	require.NoError(t, err)
 	defer connection.Close()
 	require.NoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
-	hello := &wire.Hello{Protocol: service.GetProtocolVersion(), Cluster: s.cluster, Service: service, Address: s.address}
+	hello := &wire.Hello{Protocol: service.GetProtocolVersion(), Cluster: s.cluster, Service: service, Address: s.address, Versions: version.GetSupported()}
 	require.NoError(t, wire.WriteMessage(connection, frameList{hello, message}))
 	_ = connection.CloseWrite() // The recipient may have closed it already.
 	for reader := wire.NewReader(connection); ; {

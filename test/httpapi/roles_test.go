@@ -20,6 +20,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -178,7 +179,7 @@ func isServiceAdmitted(t *testing.T, dialer *transport.Dialer, address string, s
 	require.NoError(t, err)
 	defer connection.Close()
 	require.NoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
-	require.NoError(t, wire.WriteMessage(connection, &wire.Hello{Protocol: service.GetProtocolVersion(), Cluster: dialer.Cluster, Service: service}))
+	require.NoError(t, wire.WriteMessage(connection, &wire.Hello{Protocol: service.GetProtocolVersion(), Cluster: dialer.Cluster, Service: service, Versions: version.GetSupported()}))
 	require.NoError(t, connection.CloseWrite())
 	_, _, err = wire.NewReader(connection).ReadFrame(wire.MaxFrameBytes)
 	refusal, found := errors.AsType[*wire.Error](err)
