@@ -63,6 +63,11 @@ func (r *runner) prepareJobs(ctx context.Context, suites []suite) (jobs []*job) 
 			jobs = append(jobs, r.createJobs(planned, built, b.getProductPath())...)
 		}
 	}
+	for _, built := range b.packages {
+		for _, name := range built.testNames {
+			outcome.builtTests = append(outcome.builtTests, built.name+" "+name)
+		}
+	}
 	outcome.err = err
 	r.report.add(outcome)
 	return jobs

@@ -18,8 +18,8 @@ import (
 
 // job is one process: a command, the tests of a package, or one test.
 type job struct {
-	name, directory        string
-	arguments, environment []string
+	name, packageName, directory string
+	arguments, environment       []string
 	// testNames must each report a result. A command has none.
 	testNames                        []string
 	isSetup, isCPUBound, isExclusive bool
@@ -42,7 +42,7 @@ func (r *runner) createJobs(planned suite, built *testPackage, productPath strin
 	addJob := func(name string, testNames []string) {
 		estimate := r.durations.getEstimate(name)
 		created := &job{
-			name: name, directory: built.Dir, testNames: testNames,
+			name: name, packageName: built.name, directory: built.Dir, testNames: testNames,
 			expectedDuration: estimate.duration, coreDemand: cmp.Or(planned.CoresPerTest, r.plan.Headroom*estimate.getMeanCoreCount()),
 			arguments:      slices.Concat([]string{built.binaryPath}, flags, planned.Flags),
 			timeoutSeconds: planned.TimeoutSeconds,
@@ -68,7 +68,7 @@ var unsafePathCharacters = regexp.MustCompile(`[^\w.-]+`)
 // runJob reports the result, and keeps the log and the artifacts only of a failure.
 func (r *runner) runJob(ctx context.Context, next *job, cores []int) {
 	outcome := r.report.startResult(next.name)
-	outcome.isSetup, outcome.isMeasured = next.isSetup, len(next.testNames) > 0
+	outcome.isSetup, outcome.isMeasured, outcome.packageName = next.isSetup, len(next.testNames) > 0, next.packageName
 	outcome.logDirectory = filepath.Join(r.logDirectory, unsafePathCharacters.ReplaceAllString(next.name, "_"))
 	if outcome.err = os.Mkdir(outcome.logDirectory, 0o755); outcome.err == nil {
 		logPath := filepath.Join(outcome.logDirectory, "output.log")

@@ -95,9 +95,13 @@ func runPlan(ctx context.Context, chosen options, output io.Writer) (err error) 
 	defer func() { _ = os.Remove(r.logDirectory) }() // It fails if a job has left its logs.
 
 	r.runStages(ctx)
+	isWholeRun := r.filter.String() == "" && ctx.Err() == nil
+	if isWholeRun && r.plan.Optional != nil {
+		r.report.failIdleTests(r.plan.Optional)
+	}
 	err = errors.Join(context.Cause(ctx), r.report.printSummary(len(r.cores)))
 	if r.updatesDurations {
-		r.durations.update(r.report.results, r.filter.String() == "" && ctx.Err() == nil)
+		r.durations.update(r.report.results, isWholeRun)
 		err = errors.Join(err, r.durations.save(r.getDurationsPath()))
 	}
 	return err

@@ -16,8 +16,10 @@ type plan struct {
 	Headroom float64 `toml:"headroom"`
 	// Exclusive matches the names of the jobs that need throughput.
 	Exclusive *regexp.Regexp `toml:"exclusive"`
-	Commands  []command      `toml:"command"`
-	Suites    []suite        `toml:"suite"`
+	// Optional, if set, matches "PACKAGE TEST" of the only tests that may pass in no suite of a whole run.
+	Optional *regexp.Regexp `toml:"optional"`
+	Commands []command      `toml:"command"`
+	Suites   []suite        `toml:"suite"`
 }
 
 type command struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -57,6 +58,24 @@ func (r *report) add(outcome *result) {
 	}
 }
 
+// failIdleTests adds a failure if a test that optional does not match was skipped in every suite, or selected by none.
+func (r *report) failIdleTests(optional *regexp.Regexp) {
+	var idle []string
+	hasRun := map[string]bool{}
+	for _, outcome := range r.results {
+		idle = append(idle, outcome.builtTests...)
+		for _, name := range slices.Concat(outcome.passedTests, outcome.failedTests) {
+			hasRun[outcome.packageName+" "+name] = true
+		}
+	}
+	slices.Sort(idle)
+	if idle = slices.DeleteFunc(slices.Compact(idle), func(name string) bool { return hasRun[name] || optional.MatchString(name) }); len(idle) > 0 {
+		outcome := r.startResult("coverage of the suites")
+		outcome.err = fmt.Errorf("no suite has run %d tests: %.2000s", len(idle), strings.Join(idle, ", "))
+		r.add(outcome)
+	}
+}
+
 // printSummary returns an error if a job has failed, or if only the setup has run.
 func (r *report) printSummary(coreCount int) error {
 	slices.SortFunc(r.results, func(a, b *result) int { return cmp.Compare(b.duration, a.duration) })
@@ -68,7 +87,7 @@ func (r *report) printSummary(coreCount int) error {
 		if index < slowestJobCount {
 			fmt.Fprintf(r.output, "%s (%s)\n", outcome.name, outcome.measurement)
 		}
-		cpuTime, passedCount, skippedCount = cpuTime+outcome.cpuTime, passedCount+outcome.passedCount, skippedCount+len(outcome.skippedTests)
+		cpuTime, passedCount, skippedCount = cpuTime+outcome.cpuTime, passedCount+len(outcome.passedTests), skippedCount+len(outcome.skippedTests)
 		if outcome.err != nil {
 			failures = append(failures, outcome)
 		}

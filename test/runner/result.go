@@ -19,9 +19,12 @@ type result struct {
 	isSetup, isMeasured bool
 	err                 error
 	// output omits the tests that passed or were skipped.
-	output                    string
-	passedCount               int
-	failedTests, skippedTests []string
+	output string
+	// packageName is empty for a command.
+	packageName                            string
+	passedTests, failedTests, skippedTests []string
+	// builtTests has "PACKAGE TEST" of each test of a build.
+	builtTests []string
 }
 
 // event is a line of go tool test2json.
@@ -61,7 +64,7 @@ func (r *result) readLog(ctx context.Context, logPath string, testNames []string
 	for _, name := range testNames {
 		switch actionsByTest[name] {
 		case "pass":
-			r.passedCount++
+			r.passedTests = append(r.passedTests, name)
 		case "skip":
 			r.skippedTests = append(r.skippedTests, name)
 		case "fail":

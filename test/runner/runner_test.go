@@ -200,3 +200,10 @@ func hasDefaultSuite(full plan, module, packageName, testName string) bool {
 	}
 	return false
 }
+
+func TestWholeRunFailsForATestThatNoSuiteRuns(t *testing.T) {
+	f := newFixture(t, "optional = '^bad/'\n[[suite]]\nname = 'unit'\nrun = '^good/a/unit '\n")
+	output, err := f.run()
+	require.ErrorContains(t, err, "1 of 3 jobs failed")
+	expectMatches(t, output, `no suite has run \d+ tests: good/a/unit TestSkips, .*good/cluster TestFirst, good/cluster TestSecond$`)
+}
