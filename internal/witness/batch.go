@@ -90,7 +90,7 @@ func (s *state) applyBatch(committed *batch) (applied []transition) {
 			cluster = cmp.Or(committed.Cluster, cluster)
 		}
 		if log := s.Logs[next.Configuration.Log]; log != nil && next.Configuration.AbandonsLogOf(log.Configuration) {
-			log.RecordedSaved = min(log.RecordedSaved, next.findAppointedEnd())
+			log.RecordedSaved, log.RecordedPosition = min(log.RecordedSaved, next.findAppointedEnd()), 0
 		}
 		s.putLog(next.Configuration, next.Entry)
 		s.observeTransition(&next)

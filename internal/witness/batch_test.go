@@ -127,7 +127,7 @@ func TestSnapshotKeepsEachLogsState(t *testing.T) {
 	change, term := s.newProposal(7), s.defaultView.Term
 	change.Request = "request"
 	s.applyCommand(t, command{Batch: s.newBatch(t, change)})
-	s.applyCommand(t, command{SavedOffsets: []savedOffset{{7, term, 70, 0}, {8, term + 1, 80, 0}, {9, term, 90, 0}}})
+	s.applyCommand(t, command{SavedOffsets: []savedOffset{{7, term, 70, 0, 0}, {8, term + 1, 80, 0, 0}, {9, term, 90, 0, 0}}})
 	decoded, err := decodeState(s.encodeSnapshot())
 	require.NoError(t, err)
 	require.Equal(t, "snapshot", string(encodeJSON(decoded)), string(encodeJSON(s)))

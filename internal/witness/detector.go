@@ -65,8 +65,9 @@ type primaryMonitor struct {
 	fault      string
 	reportedAt time.Time
 
-	savedOffset ids.Offset
-	savedAt     time.Time
+	savedOffset   ids.Offset
+	savedPosition ids.Position
+	savedAt       time.Time
 	// bytes is the size of the replica, or that in the state until the primary reports one.
 	bytes int64
 }

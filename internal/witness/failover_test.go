@@ -289,11 +289,12 @@ func TestSavedOffsetsOfAllLogsShareEntries(t *testing.T) {
 		s := c.getLeaderState()
 		index, led := s.index, c.listLogsLedBy("main-2")
 		for _, log := range led {
-			c.hosts["main-2"].node.savedOffsets.Set(log, s.findConfiguration(log).Term, offset)
+			c.hosts["main-2"].node.savedOffsets.Set(log, s.findConfiguration(log).Term, ids.Point{Offset: offset, Position: 7 * ids.Position(offset)})
 		}
 		c.runFor(2 * savedOffsetInterval)
 		for _, log := range led {
 			require.Equal(t, "the recorded offset", s.Logs[log].RecordedSaved, offset)
+			require.Equal(t, "the recorded position", s.Logs[log].RecordedPosition, 7*ids.Position(offset))
 		}
 		if entryCount := s.index - index; entryCount > 2 {
 			t.Errorf("the offsets of %d logs took %d entries", len(led), entryCount)

@@ -141,8 +141,9 @@ func (c *Core) recordSavedOffsets() {
 	var offsets []savedOffset
 	for _, log := range slices.Sorted(maps.Keys(c.detector.unrecorded)) {
 		monitor, recorded := c.detector.primaries[log], c.replica.Logs[log]
-		if monitor.savedOffset > recorded.RecordedSaved || log != ids.DefaultLog && monitor.bytes != recorded.Bytes {
-			offsets = append(offsets, savedOffset{Log: log, Term: monitor.term, Offset: monitor.savedOffset, Bytes: monitor.bytes})
+		isAhead := monitor.savedOffset > recorded.RecordedSaved || monitor.savedPosition > recorded.RecordedPosition
+		if isAhead || log != ids.DefaultLog && monitor.bytes != recorded.Bytes {
+			offsets = append(offsets, savedOffset{log, monitor.term, monitor.savedOffset, monitor.bytes, monitor.savedPosition})
 		} else {
 			delete(c.detector.unrecorded, log)
 		}

@@ -51,6 +51,8 @@ type logState struct {
 	EvictedEpoch  ids.Epoch               `json:"evicted_epoch,omitempty"`
 	ClassBytes    [historyClassCount]int  `json:"history_class_bytes"`
 	RecordedSaved ids.Offset              `json:"recorded_saved_offset"`
+	// RecordedPosition is that of topology.Evidence.
+	RecordedPosition ids.Position `json:"recorded_saved_position,omitempty"`
 	// Bytes is the approximate size of a replica, for placement.
 	Bytes int64 `json:"bytes,omitempty"`
 	// CreationRequest outlasts the entry of the creation.

@@ -263,7 +263,7 @@ func TestEveryWitnessPlacesNewLogsAwayFromALargeOne(t *testing.T) {
 	c.createLogsInMain(2, 3)
 	large := c.listLeaderLogs()[1]
 	offsets := &c.hosts[getPrimaryMember(&large.Configuration).Name].node.savedOffsets
-	offsets.Set(large.Log, large.Term, 0)
+	offsets.Set(large.Log, large.Term, ids.Point{})
 	offsets.SetBytes(large.Log, 1<<40)
 	c.runFor(2 * savedOffsetInterval)
 

@@ -220,6 +220,7 @@ func (c *Core) handleHostReply(name string, reply *wire.ProbeReply) {
 	for _, saved := range reply.Saved {
 		if monitor := c.detector.primaries[saved.Log]; monitor != nil && monitor.process.host == host && monitor.term == saved.Term {
 			c.raiseSavedOffset(monitor, saved.Offset)
+			monitor.savedPosition = max(monitor.savedPosition, saved.Position)
 			monitor.bytes, c.detector.unrecorded[saved.Log] = max(0, saved.Bytes), true
 		}
 		if reply.Boot == host.boot && reply.Nonce.Count > host.bootCount {

@@ -282,7 +282,7 @@ func (c *Core) handleVoteReply(from wire.Endpoint, reply *voteReply) {
 // collectEvidence returns the votes against the primary, and the reports.
 func (c *Core) collectEvidence(active *round) *topology.Evidence {
 	log := c.replica.Logs[active.log]
-	evidence := &topology.Evidence{RecordedSaved: log.RecordedSaved, Configuration: active.nodeConfiguration}
+	evidence := &topology.Evidence{RecordedSaved: log.RecordedSaved, RecordedPosition: log.RecordedPosition, Configuration: active.nodeConfiguration}
 	active.votes[c.group.id] = c.castVote(active.log)
 	evidence.Votes, evidence.Reports = slices.Grow(evidence.Votes, len(active.votes)), slices.Grow(evidence.Reports, len(active.reports))
 	for _, witness := range c.getCluster().Witnesses {

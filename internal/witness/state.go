@@ -49,6 +49,8 @@ type savedOffset struct {
 	Term   ids.Term   `json:"term"`
 	Offset ids.Offset `json:"offset"`
 	Bytes  int64      `json:"bytes,omitempty"`
+	// Position is that of wire.SavedOffset.
+	Position ids.Position `json:"position,omitempty"`
 }
 
 // state is the replicated state machine. Its JSON form is the snapshot.
@@ -203,7 +205,7 @@ func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
 func (s *state) recordSavedOffsets(offsets []savedOffset) {
 	for _, saved := range offsets {
 		if log := s.Logs[saved.Log]; log != nil && saved.Term == log.Configuration.Term {
-			log.RecordedSaved = max(log.RecordedSaved, saved.Offset)
+			log.RecordedSaved, log.RecordedPosition = max(log.RecordedSaved, saved.Offset), max(log.RecordedPosition, saved.Position)
 			if log.Bytes != saved.Bytes && saved.Log != ids.DefaultLog { // That log is on every node, so its size decides nothing.
 				log.Bytes, s.resizedLogs = saved.Bytes, append(s.resizedLogs, saved.Log)
 			}

@@ -3,6 +3,7 @@ package witness
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"time"
 
@@ -94,11 +95,34 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Vi
 	case change.Kind == topology.KindRevoke:
 		return next, c.checkSerialIsWhole(*change)
 	case change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset(change.Log):
-		if saved := c.collectEvidence(survey).GetKnownSaved(&next.Configuration); change.Offset > saved {
-			return nil, topology.Refuse("offset %d is beyond the saved offset, %d", change.Offset, saved)
+		if err := checkTrimIsSaved(&next.Configuration, change.Offset, c.collectEvidence(survey)); err != nil {
+			return nil, err
 		}
 	}
 	return next, nil
+}
+
+// unknownSavedError is ErrUnavailable for a trim at an offset that may have been saved, or may be soon.
+type unknownSavedError ids.Offset
+
+func (e unknownSavedError) Error() string {
+	return fmt.Sprintf("no data node has confirmed that offset %d is saved; repeat the trim once the log has a primary", ids.Offset(e))
+}
+
+func (unknownSavedError) Unwrap() error { return ErrUnavailable }
+
+// checkTrimIsSaved refuses offset only on the report of a process that has every saved record, since the known saved offset is a lower bound.
+func checkTrimIsSaved(configuration *topology.Configuration, offset ids.Offset, evidence *topology.Evidence) error {
+	saved := evidence.GetKnownSaved(configuration)
+	if offset <= saved {
+		return nil
+	}
+	for _, process := range configuration.CommitSet {
+		if report := evidence.FindReport(process.Member); report != nil && report.Process == process && report.End.Offset < offset {
+			return topology.Refuse("offset %d is beyond the saved offset, %d", offset, saved)
+		}
+	}
+	return unknownSavedError(offset)
 }
 
 // applyChange is topology.Apply or, if current is nil, topology.CreateLog. It first adds to change what depends on other logs.

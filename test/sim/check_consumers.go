@@ -20,12 +20,28 @@ type savedConsumer struct {
 	heldSince ids.Epoch
 }
 
+type earlierConsumers struct {
+	depth     int
+	consumers map[string]savedConsumer
+}
+
+// findConsumers returns those of the log that ends with tip, a batch of t.
+func (t *timeline) findConsumers(tip *batch) map[string]savedConsumer {
+	if index := slices.IndexFunc(t.earlierConsumers, func(earlier earlierConsumers) bool { return earlier.depth > tip.depth }); index >= 0 {
+		return t.earlierConsumers[index].consumers
+	}
+	return t.consumers
+}
+
 // recordSavedConsumers takes the next saved batch of t. It ignores checkpoints, and so checks what those carry.
 func (s *logSimulation) recordSavedConsumers(t *timeline, saved *batch) {
 	var pieces record.ConsumerDecoder
 	for entry, err := range saved.Entries() {
 		if err != nil || !entry.IsConsumerPiece() {
 			continue
+		}
+		if count := len(t.earlierConsumers); count == 0 || t.earlierConsumers[count-1].depth < saved.depth {
+			t.earlierConsumers = append(t.earlierConsumers, earlierConsumers{saved.depth, maps.Clone(t.consumers)})
 		}
 		switch state, isComplete, err := pieces.AddPiece(&entry); {
 		case err != nil:
@@ -43,10 +59,13 @@ func (s *logSimulation) recordSavedConsumers(t *timeline, saved *batch) {
 }
 
 // listHoldingConsumers returns those for which a node in epoch must keep the log. An override may lose any log.
-func (s *logSimulation) listHoldingConsumers(epoch ids.Epoch) (holding []savedConsumer) {
-	t, newest := s.getNewestTimeline(), s.getNewest()
-	for _, name := range slices.Sorted(maps.Keys(t.consumers)) {
-		c := t.consumers[name]
+func (s *logSimulation) listHoldingConsumers(epoch ids.Epoch) []savedConsumer {
+	return selectHoldingConsumers(s.getNewestTimeline().consumers, s.getNewest(), epoch)
+}
+
+func selectHoldingConsumers(consumers map[string]savedConsumer, newest *topology.View, epoch ids.Epoch) (holding []savedConsumer) {
+	for _, name := range slices.Sorted(maps.Keys(consumers)) {
+		c := consumers[name]
 		if !c.IsHoldDropped && c.NextOffset >= max(newest.ConsumerFloor, newest.ForcedTrimOffset) && c.Term >= newest.ForcedTerm && epoch >= c.heldSince {
 			holding = append(holding, c)
 		}

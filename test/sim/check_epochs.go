@@ -120,6 +120,7 @@ func (s *logSimulation) recordEpoch(applied *topology.View, entry topology.Histo
 	}
 	s.checkOffer(previous.configuration, change)
 	s.checkAppointment(previous, next, change)
+	s.checkOverriddenTrim(previous.configuration, next, change)
 	s.checkMembers(previous.configuration, next, change)
 	s.checkEpochSites(previous.configuration, next, change)
 	s.epochs = append(s.epochs, &epoch{next, encodeConfiguration(next), change, s.now})

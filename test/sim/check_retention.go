@@ -29,6 +29,7 @@ func (n *nodeShell) checkRelease(first ids.Position) {
 		return
 	}
 	n.checkConsumerHolds(n.tip.findPrefix(first))
+	n.checkReleaseIsJustified(n.tip.findPrefix(first))
 	n.checkArchiveHold(n.tip.findPrefix(first))
 	for _, member := range s.getNewest().Members {
 		durable := s.getDisk(s.hostsByAddress[member.Address]).durable.getEnd()

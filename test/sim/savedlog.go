@@ -60,6 +60,8 @@ type timeline struct {
 	// offsets holds the offset of each saved call.
 	offsets   map[*call]ids.Offset
 	consumers map[string]savedConsumer
+	// earlierConsumers holds the consumers before each batch that changes them.
+	earlierConsumers []earlierConsumers
 }
 
 func (s *logSimulation) startTimeline(forcedTerm ids.Term) {

@@ -39,6 +39,8 @@ type Local struct {
 	// Saved, Absent and Unavailable are those of archive.Task.
 	Saved               ids.Position
 	Absent, Unavailable ids.RangeSet
+	// TrimOffset and EndOffset are NodeTrimOffset and EndOffset of archive.Task.
+	TrimOffset, EndOffset ids.Offset
 	// Fingerprint is the last result of Worker.GetFingerprint that was not empty, perhaps from before a restart.
 	Fingerprint string
 	// Schedule is that of the host. If it is nil, periodic work waits for no other log.
@@ -339,7 +341,8 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 		Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
 		Saved:  local.Saved, Absent: local.Absent, Unowed: configuration.Baseline.Absent,
 		StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
-		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(), NodeTrimOffset: configuration.TrimOffset,
+		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(),
+		NodeTrimOffset: local.TrimOffset, EndOffset: local.EndOffset,
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
 	task.KeyID, task.WriterFence = configuration.Policy.Archive.KeyID, configuration.WriterFence

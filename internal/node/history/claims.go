@@ -295,7 +295,11 @@ func (p *Planner) isShortOfSpace(c *Cluster, member ids.MemberID) bool {
 }
 
 func (c *Cluster) getMinFreeBytes() int64 {
-	return c.Configuration.Policy.SegmentBytes + c.WriteBytesPerSecond*int64(diskPressureLead/time.Second)
+	return getMinFreeBytes(c.Configuration, c.WriteBytesPerSecond)
+}
+
+func getMinFreeBytes(configuration *topology.Configuration, writeBytesPerSecond int64) int64 {
+	return configuration.Policy.SegmentBytes + writeBytesPerSecond*int64(diskPressureLead/time.Second)
 }
 
 func (p *Planner) hasLessSpace(c *Cluster, member ids.MemberID, minFreeBytes int64) bool {

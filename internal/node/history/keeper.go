@@ -38,6 +38,8 @@ type Replica struct {
 	Saved ids.Point
 	// SavedAge is a lower bound on the time since that part was saved.
 	SavedAge time.Duration
+	// Progress is set for ReleaseLog only.
+	Progress Progress
 }
 
 func (r *Replica) getEpoch() ids.Epoch {
@@ -66,6 +68,7 @@ type Keeper struct {
 	// verifiedArchive and released are those of wire.Holding.
 	verifiedArchive ids.RangeSet
 	released        wire.Release
+	releases        releaseState
 	catalog         Catalog
 	stored          *Stored
 	storedAt        time.Time
@@ -95,7 +98,7 @@ func (k *Keeper) DescribeLastPlan() *wire.LastPlan {
 }
 
 // DropOrders is for a discard of the local log, to which the limits and the directory referred.
-func (k *Keeper) DropOrders() { k.limits, k.directory = wire.Limits{}, nil }
+func (k *Keeper) DropOrders() { k.limits, k.directory, k.releases.pending = wire.Limits{}, nil, nil }
 
 // DropPositions is for an override, after which positions are used again. The archive's suspected
 // log stays, since it has no other record, and a range of the abandoned branch only costs a check.
@@ -116,7 +119,7 @@ func (k *Keeper) ReleaseLog(r *Replica) {
 	}
 	if k.windowFirst = start.Offset; k.limits.Epoch == r.getEpoch() { // A newer epoch may have a further claim.
 		// The last saved batch stays. A failover may truncate all that follows it, and an empty log has lost its end and its producers.
-		k.log.Release(min(keepFrom, max(r.Saved.Position, 1)-1, start.Position))
+		k.log.Release(k.delayRelease(r, min(keepFrom, max(r.Saved.Position, 1)-1, start.Position)))
 	}
 	k.log.SetHeldBytes(measureDistance(k.log.GetState().First.Position, min(start.Position, k.log.FindSegmentStart(start.Position).Position)))
 }

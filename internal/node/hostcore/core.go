@@ -213,8 +213,8 @@ func (c *Core) observeReplica(now time.Time, r *Replica) {
 	if record := r.Node.GetConfiguration(); record != nil && record != s.record {
 		c.setRecord(s, record)
 	}
-	if term, offset, isPrimary := r.Node.FindLedOffset(); isPrimary {
-		c.savedOffsets.Set(s.log, term, offset)
+	if term, saved, isPrimary := r.Node.FindLedOffset(); isPrimary {
+		c.savedOffsets.Set(s.log, term, saved)
 		c.savedOffsets.SetBytes(s.log, r.Node.GetRetainedBytes())
 	} else {
 		c.savedOffsets.Delete(s.log)

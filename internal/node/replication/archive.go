@@ -35,7 +35,7 @@ func (n *Node) runArchiveJobs(now time.Time) {
 	}
 	n.identity.ArchiveFingerprint = cmp.Or(n.archive.GetFingerprint(), n.identity.ArchiveFingerprint)
 	local := archiver.Local{Configuration: n.GetConfiguration(), Log: n.log, Saved: n.saved.Position, Fingerprint: n.identity.ArchiveFingerprint}
-	local.Schedule = n.archiveSchedule
+	local.Schedule, local.TrimOffset, local.EndOffset = n.archiveSchedule, n.keeper.GetAppliedOffsets().Trim, n.log.GetState().End.Offset
 	if directory := n.keeper.GetDirectory(); directory != nil {
 		local.Absent, local.Unavailable = directory.Absent, directory.Unavailable
 	}

@@ -81,12 +81,15 @@ func (n *Node) IsUnfit(now time.Time) bool {
 	return configuration.Primary().Incarnation != n.incarnation || !n.isHealthy(now)
 }
 
-// FindLedOffset returns the saved offset of a primary.
-func (n *Node) FindLedOffset() (term ids.Term, offset ids.Offset, isPrimary bool) {
+// FindLedOffset returns the saved offset of a primary, with the position if the witnesses record that.
+func (n *Node) FindLedOffset() (term ids.Term, saved ids.Point, isPrimary bool) {
 	if n.primary == nil {
-		return 0, 0, false
+		return 0, saved, false
 	}
-	return n.primary.term, n.saved.Offset, true
+	if saved.Offset = n.saved.Offset; n.view.TracksSavedPosition() {
+		saved.Position = n.saved.Position
+	}
+	return n.primary.term, saved, true
 }
 
 // GetRetainedBytes returns the size of the log, without a detached part.
@@ -107,6 +110,7 @@ func (n *Node) getReport(now time.Time) topology.Report {
 		LastTerm:    state.Terms.LastTerm(),
 		First:       state.First,
 		End:         state.End,
+		Applied:     n.identity.Applied,
 	}
 	if replacement := n.identity.DiskReplacement; replacement.New == n.diskID {
 		report.ReplacedDisk = replacement.Old

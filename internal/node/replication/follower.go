@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -58,12 +59,14 @@ type follower struct {
 	isBulk bool
 	// isRepairRejected is true if a peer's batches did not fit the log around the damage at the last repair.
 	isRepairRejected bool
-	// limits are those of the last Ship.
-	limits wire.Limits
+	// limits are those of the last Ship, and limitsEnd is their history.Progress.RequiredEnd.
+	limits    wire.Limits
+	limitsEnd ids.Position
 	// primaryFirst is the position from which a primary last could supply log.
 	primaryFirst ids.Position
 	// primarySaved is the saved point that a primary last reported.
 	primarySaved ids.Point
+	primaryRate  rateMeter
 	// catchUpTarget is the first saved position heard since reads were stopped, unless requireVerifiedPrefix set it.
 	catchUpTarget ids.Position
 	freshness     readview.Freshness
@@ -124,7 +127,7 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 		}
 	}
 	node.keeper.SetLimits(ship.Limits)
-	f.limits = ship.Limits
+	f.limits, f.limitsEnd = ship.Limits, cmp.Or(ship.Saved.Position, ids.UnboundedPoint.Position)
 	f.echo, f.urgent, f.isBulk, f.primaryFirst = ship.Stamp, ship.Urgent, ship.IsBulk, ship.First
 	f.echoedAt, f.arrivingBytes = now, 0
 	f.observeContention(now, ship)
@@ -212,6 +215,7 @@ func (f *follower) isDormant() bool {
 
 func (f *follower) tick(now time.Time) {
 	f.savedRate.observe(now, f.node.saved.Position)
+	f.primaryRate.observe(now, f.primarySaved.Position)
 	f.prepareSuccession(now)
 	f.updateIntactEnd(now)
 	f.scanReattachable(now)

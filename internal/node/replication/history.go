@@ -48,7 +48,7 @@ func (n *Node) maintainHistory(now time.Time) {
 		if n.keeper.UpdateAges(&replica); n.primary != nil {
 			n.primary.updatePlan(now)
 		}
-		if n.keeper.ReleaseLog(&replica); n.keeper.IsSnapshotDue(&replica) {
+		if n.releaseLog(&replica); n.keeper.IsSnapshotDue(&replica) {
 			n.identity.Retention = n.keeper.TakeSnapshot(&replica)
 		}
 	}

@@ -39,6 +39,8 @@ type Identity struct {
 	// ClusterRecord is set for ids.DefaultLog, with whose Configuration it arrived.
 	ClusterRecord *topology.Cluster `json:"cluster_record,omitempty"`
 	Retention     *history.Stored   `json:"retention,omitempty"`
+	// Applied is that of topology.Report.
+	Applied topology.ReleaseOffsets `json:"applied,omitzero"`
 	// ArchiveFingerprint tells a store that has lost every object from another one.
 	ArchiveFingerprint string          `json:"archive_fingerprint,omitempty"`
 	DiskReplacement    DiskReplacement `json:"disk_replacement,omitzero"`

@@ -75,6 +75,7 @@ func (n *Node) adoptConfiguration(now time.Time, offered *topology.View) bool {
 		n.requireVerifiedPrefix()                                      // What this node knows as saved may have been given up.
 		defer func() { n.follower.freshness = readview.Freshness{} }() // After a step-down, which sets it.
 	}
+	n.reviewAppliedOffsets()
 	n.follower.wasSwitchoverTarget = previous != nil && n.member != nil && previous.SwitchoverTarget == n.member.ID
 	n.assumeRole(now)
 	n.reviewBackfill(now) // The windows may be new.

@@ -187,6 +187,7 @@ func NewNode(options Options, now time.Time) *Node {
 		node.logger.Warn("recovery has cut invalid bytes off the log", "end_offset", tail.End.Offset, "copy", tail.Path)
 	}
 	if configuration := node.GetConfiguration(); configuration != nil {
+		node.restoreAppliedOffsets(configuration)
 		node.archive = node.archive.Reconfigure(nil, configuration)
 		node.location = wire.NewLocation(view)
 		node.archive.RestoreSuspects(node.identity.ArchiveSuspects)

@@ -173,7 +173,7 @@ func (n *Node) HandleQuiescence(now time.Time, session *quiescence.Session, offe
 func (n *Node) isStable(now time.Time) bool {
 	state, storage := n.log.GetState(), n.describeStorage()
 	if n.HasDiskRequests() || n.identity != n.disk.storedIdentity || state.Stored != state.End || n.log.GetSaved() != n.saved ||
-		n.hasHistoryWork(&storage) {
+		n.hasHistoryWork(&storage) || n.keeper.HasPendingRelease() {
 		return false
 	}
 	if n.primary != nil {

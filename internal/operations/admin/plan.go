@@ -355,6 +355,10 @@ func (p planner) describeOverride() {
 	if appointee := p.status.FindMember(evidence.Appointee); appointee != nil && appointee.node != nil && appointee.node.Report.Damaged {
 		p.addRisk("the log of %s is damaged; only its damaged batches, which 'epochlog verify' lists, need another node", evidence.Appointee)
 	}
+	if reverted := p.next.TrimOffset; reverted < min(p.previous.TrimOffset, evidence.EndOffset) {
+		p.addNote("the trim before offset %d is undone, because %s may lack the records that preceded it; the log is trimmed before offset %d again",
+			p.previous.TrimOffset, evidence.Appointee, reverted)
+	}
 	p.describeSurvivingHistory(evidence.EndOffset)
 	p.addNote("a node that returns quarantines the log that diverges from the new term")
 	if countSpareMembers(p.status, p.next) < 0 {

@@ -238,7 +238,9 @@ func inheritWindowStarts(ctx context.Context, genesis *topology.View, snapshot *
 	if err != nil {
 		return err
 	}
-	genesis.TrimOffset = max(genesis.TrimOffset, min(trimOffset, snapshot.Last.End.Offset))
+	if trimOffset <= snapshot.Last.End.Offset { // Otherwise the archive lacks the log that justified it.
+		genesis.TrimOffset = max(genesis.TrimOffset, trimOffset)
+	}
 	var ages []time.Duration
 	for age := time.Second; age < maxInheritedAge; age += age / 4 { // These serve the windows that are set later.
 		ages = append(ages, age)

@@ -272,6 +272,8 @@ type Evidence struct {
 	Reports []Report `json:"reports,omitempty"`
 	// RecordedSaved is the highest saved offset that the witnesses recorded.
 	RecordedSaved ids.Offset `json:"recorded_saved_offset,omitempty"`
+	// RecordedPosition is the highest saved position that they recorded while View.TracksSavedPosition.
+	RecordedPosition ids.Position `json:"recorded_saved_position,omitempty"`
 	// Configuration is the newest one that a data node returned, for KindAdopt.
 	Configuration *View `json:"configuration,omitempty"`
 	// SkipsEpochs is true if Configuration was advanced past epochs that the adoption abandons.
@@ -324,4 +326,6 @@ type Report struct {
 	End      ids.Point `json:"end"`
 	// Saved is the end of the prefix that it knows to be saved.
 	Saved ids.Point `json:"saved"`
+	// Applied has the last offsets whose justification is in its log. It has kept the log that later ones release, unless its disk was filling.
+	Applied ReleaseOffsets `json:"applied,omitzero"`
 }

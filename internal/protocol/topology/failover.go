@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -39,11 +40,14 @@ func (e *Evidence) FindReport(member ids.MemberID) *Report {
 
 // GetKnownSaved returns the highest saved offset that the evidence proves. A
 // log from before an override is no proof, since it may have diverged.
-func (e *Evidence) GetKnownSaved(c *Configuration) ids.Offset {
-	saved := e.RecordedSaved
+func (e *Evidence) GetKnownSaved(c *Configuration) ids.Offset { return e.findKnownSaved(c).Offset }
+
+// findKnownSaved is GetKnownSaved with a lower bound for the saved position.
+func (e *Evidence) findKnownSaved(c *Configuration) ids.Point {
+	saved := ids.Point{Position: e.RecordedPosition, Offset: e.RecordedSaved}
 	for _, report := range e.Reports {
 		if c.KeepsSavedLogOf(report.LastTerm) {
-			saved = max(saved, report.Saved.Offset)
+			saved = saved.RaiseTo(report.Saved)
 		}
 	}
 	return saved
@@ -121,8 +125,7 @@ func appointBestLog(c *View, change Change) error {
 		c.forceTerm(0)
 		c.ForcedEnd.Offset = best.End.Offset
 		c.Archive.truncate(best.End)
-		c.TrimOffset, c.ForcedTrimOffset = min(c.TrimOffset, best.End.Offset), min(c.ForcedTrimOffset, best.End.Offset)
-		c.ConsumerFloor = min(c.ConsumerFloor, best.End.Offset)
+		c.revertReleaseOffsets(best)
 		c.truncateLosses(best.End)
 	}
 	return nil
@@ -161,10 +164,10 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	}
 	// The best of the others may be shorter because it has lost saved records. If that is
 	// known, nothing shows that the log after a cut was unsaved.
-	saved := evidence.GetKnownSaved(c)
+	saved := evidence.findKnownSaved(c)
 	for _, report := range skipped {
 		switch {
-		case best == nil || best.End.Offset < saved || !report.Healthy || report.TailDamageEnd == 0:
+		case best == nil || c.endsBefore(best.End, saved) || !report.Healthy || report.TailDamageEnd == 0:
 		case report.IntactEnd.Position > 0:
 			best = slices.MaxFunc([]*Report{best, report.cutAtDamage()}, compareReports)
 		case report.IsIntactEndPending && compareReports(report, best) > 0 && kind == KindRecover:
@@ -173,7 +176,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	}
 	// A log without a record of this cluster has nothing to lose.
 	hasNoRecord := func(report *Report) bool {
-		return best != nil && report.End.Offset <= min(best.End.Offset, c.Archive.GetInheritedEnd())
+		return best != nil && !c.endsBefore(best.End, report.End) && report.End.Offset <= c.Archive.GetInheritedEnd()
 	}
 	withRecords := slices.DeleteFunc(slices.Clone(skipped), hasNoRecord)
 	hasCommitSetDisk := slices.ContainsFunc(slices.Concat(usable, skipped), func(report *Report) bool {
@@ -192,9 +195,9 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 		return nil, Refuse("the cluster continues an archive that ends at offset %d, but the best log, on %s, ends at offset %d; "+
 			"stop the nodes, and replace each data_directory's content with that of data/ in its bundle from `epochlog init`",
 			c.Archive.GetInheritedEnd(), c.getMemberName(best.Process.Member), best.End.Offset)
-	case kind != KindAllowDataLoss && best.End.Offset < saved:
-		return nil, Refuse("the best log in the commit set, on %s, ends at offset %d, but offset %d was saved; only `epochlog failover --allow-data-loss` can proceed",
-			c.getMemberName(best.Process.Member), best.End.Offset, saved)
+	case kind != KindAllowDataLoss && c.endsBefore(best.End, saved):
+		return nil, Refuse("the best log in the commit set, on %s, %s; only `epochlog failover --allow-data-loss` can proceed",
+			c.getMemberName(best.Process.Member), describeShortEnd(best.End, saved))
 	case kind != KindAllowDataLoss && !hasCommitSetDisk && len(withRecords) > 0: // The known saved offset lags, so it does not rule out a loss.
 		return nil, Refuse("the log of %s is damaged or cannot be flushed, and the rest of the commit set restarted with an empty data_directory; "+
 			"start a node that can repair it, or else only `epochlog failover --allow-data-loss` can proceed", c.getMemberName(withRecords[0].Process.Member))
@@ -210,11 +213,18 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	return best, nil
 }
 
+func describeShortEnd(end, saved ids.Point) string {
+	if end.Offset < saved.Offset {
+		return fmt.Sprintf("ends at offset %d, but offset %d was saved", end.Offset, saved.Offset)
+	}
+	return fmt.Sprintf("ends at position %d, but position %d was saved, so it may lack changes of consumers", end.Position, saved.Position)
+}
+
 // findLongerLog returns one of the damaged logs that may have saved records which best lacks, or nil.
 // Only a process of the commit set proves that they were unsaved: a restarted one may have an older copy of its disk.
 func (c *Configuration) findLongerLog(best *Report, damaged []*Report) *Report {
 	for _, report := range damaged {
-		if !c.hasSavedLog(best) && cmp.Or(cmp.Compare(report.LastTerm, best.LastTerm), cmp.Compare(report.End.Offset, best.End.Offset)) > 0 {
+		if !c.hasSavedLog(best) && (report.LastTerm > best.LastTerm || report.LastTerm == best.LastTerm && c.endsBefore(best.End, report.End)) {
 			return report
 		}
 	}

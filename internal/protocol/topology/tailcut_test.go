@@ -192,3 +192,29 @@ func TestPartialCopyOnAnEmptiedCommitSetNeedsAnOverride(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryGivesUpNoChangeOfAConsumer(t *testing.T) {
+	// Each function adds evidence of entries without records after the end of the intact logs.
+	later := ids.Point{Position: makePoint(120).Position + 500, Offset: 120}
+	for name, addEvidence := range map[string]func(*Evidence){
+		"a damaged log is longer": func(e *Evidence) {
+			e.Reports[1] = makeReport(2, 120, 10, 20)
+			e.Reports[1].End, e.Reports[0].First, e.Reports[2].First = later, makePoint(30), makePoint(30)
+		},
+		"the witnesses have recorded a later position": func(e *Evidence) { e.RecordedPosition = later.Position },
+		"an asynchronous standby has a later position": func(e *Evidence) {
+			e.Reports = append(e.Reports, makeReport(4, 120))
+			e.Reports[3].End, e.Reports[3].Saved = later, later
+		},
+	} {
+		for _, hasConsumers := range []bool{true, false} {
+			configuration := newRunningConfiguration(t)
+			configuration.HasConsumers = hasConsumers
+			evidence := &Evidence{Reports: []Report{makeReport(1, 120), makeReport(2, 120), makeReport(3, 120)}}
+			addEvidence(evidence)
+			if _, err := configuration.ChooseBestLog(KindRecover, evidence); (err != nil) != hasConsumers {
+				t.Errorf("%s, HasConsumers = %v: KindRecover returns the error %v, expected refusal = %[2]v", name, hasConsumers, err)
+			}
+		}
+	}
+}

@@ -24,6 +24,10 @@ const (
 	GateImplicitGrants
 	// GateCoverage has only fields of reports, which an older build ignores. They are written at any version.
 	GateCoverage
+	// GateAppliedOffsets lets an override revert the trims and dropped holds that its appointee has not applied.
+	GateAppliedOffsets
+	// GateSavedPosition makes the witnesses record the saved position of a log with consumers.
+	GateSavedPosition
 )
 
 // Definition is a row of Gates.
@@ -46,6 +50,15 @@ var Gates = [...]Definition{
 	GateCoverage: {Since: 2, Additions: []string{
 		"protocol/wire.NodeStatus.last_plan", "protocol/wire.LastPlan.epoch", "protocol/wire.LastPlan.absent", "protocol/wire.LastPlan.held_offset",
 		"protocol/topology.OutcomeLosesHistory", "protocol/topology.SiteLossPrediction.missing_ranges",
+	}},
+
+	GateAppliedOffsets: {Since: 2, Additions: []string{
+		"protocol/topology.ReleaseOffsets.known", "protocol/topology.ReleaseOffsets.trim", "protocol/topology.ReleaseOffsets.consumer_floor",
+		"protocol/topology.Report.applied", "node/replication.Identity.applied",
+	}},
+	GateSavedPosition: {Since: 2, Additions: []string{
+		"protocol/wire.SavedOffset.position", "witness.savedOffset.position", "witness.logState.recorded_saved_position",
+		"protocol/topology.Evidence.recorded_saved_position",
 	}},
 }
 

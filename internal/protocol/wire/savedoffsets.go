@@ -21,6 +21,8 @@ type SavedOffset struct {
 	Version SavedVersion `json:"version,omitempty"`
 	// Bytes is the size of the primary's replica, rounded down to a multiple of sizeGranularity.
 	Bytes int64 `json:"bytes,omitempty"`
+	// Position is set only if topology.View.TracksSavedPosition.
+	Position ids.Position `json:"position,omitempty"`
 }
 
 // SavedOffsets holds the saved offsets of the logs that a host leads, so that the witnesses hear only of those that have changed.
@@ -31,15 +33,15 @@ type SavedOffsets struct {
 }
 
 // Set records the saved offset of the host's replica of log, which is the primary of term. An unchanged one has no effect.
-func (s *SavedOffsets) Set(log ids.LogID, term ids.Term, offset ids.Offset) {
-	if known := s.offsets[log]; known.Term == term && known.Offset == offset {
+func (s *SavedOffsets) Set(log ids.LogID, term ids.Term, saved ids.Point) {
+	if known := s.offsets[log]; known.Term == term && known.Offset == saved.Offset && known.Position == saved.Position {
 		return
 	}
 	if s.offsets == nil {
 		s.offsets = map[ids.LogID]SavedOffset{}
 	}
 	s.version++
-	s.offsets[log] = SavedOffset{log, term, offset, s.version, s.offsets[log].Bytes}
+	s.offsets[log] = SavedOffset{log, term, saved.Offset, s.version, s.offsets[log].Bytes, saved.Position}
 }
 
 // SetBytes records the size of a replica for which Set was called.

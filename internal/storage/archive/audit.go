@@ -73,7 +73,7 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 	}
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{
 		u.storeDescription, u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments,
-		u.checkSuspects, followAncestor, u.shrinkGaps, u.storeFence, storeTrim,
+		u.checkSuspects, followAncestor, u.shrinkGaps, u.storeFence, u.storeTrim,
 	} {
 		stepError := step(ctx, l, source, task)
 		if _, isWriteError := errors.AsType[documentWriteError](stepError); isWriteError || errors.Is(stepError, ErrFull) { // Expiry and the holds of lost log need the remaining steps.

@@ -34,14 +34,30 @@ func (l *Log) ReadNodeTrimOffset(ctx context.Context) (ids.Offset, error) {
 	return newest.offset, err
 }
 
-func storeTrim(ctx context.Context, l *Log, _ Source, task *Task) error {
-	next := trimRecord{task.ForcedTerm, task.NodeTrimOffset}
-	if next == (trimRecord{}) {
+// pendingTrim is a trim that the records before requiredEnd justify.
+type pendingTrim struct {
+	trimRecord
+	requiredEnd ids.Offset
+}
+
+// storeTrim records a trim only once the archive has the log that preceded it, such as the application's snapshot.
+func (u *Uploader) storeTrim(ctx context.Context, l *Log, _ Source, task *Task) error {
+	latest := pendingTrim{trimRecord{task.ForcedTerm, task.NodeTrimOffset}, task.EndOffset}
+	if latest.trimRecord == (trimRecord{}) {
 		return nil
 	}
 	previous, err := l.findNewestTrim(ctx)
-	if err != nil || next.offset == previous.offset || next.getKey(l) > previous.getKey(l) {
+	if err != nil {
 		return err
+	}
+	// A pending trim is not replaced by a later one, or frequent trims would never be recorded.
+	pending, end := &u.pendingTrim, u.listed.GetEnd().Offset
+	if pending.forcedTerm != latest.forcedTerm || pending.offset <= previous.offset || latest.requiredEnd <= max(end, pending.requiredEnd) {
+		*pending = latest
+	}
+	next := pending.trimRecord
+	if next.offset == previous.offset || next.getKey(l) > previous.getKey(l) || next.offset > previous.offset && end < pending.requiredEnd {
+		return nil
 	}
 	if err = ignoreExisting(writeDocument(ctx, l.archive.store, next.getKey(l), struct{}{})); err == nil && previous != (trimRecord{}) {
 		_ = l.archive.store.Delete(ctx, previous.getKey(l)) // One that stays sorts later, and is never read.

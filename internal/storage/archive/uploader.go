@@ -49,8 +49,8 @@ type Task struct {
 	StartOffset  ids.Offset
 	Released     ids.RangeSet
 	ReleaseEpoch ids.Epoch
-	// NodeTrimOffset is the TrimOffset of the configuration. Only that of Branch hides archived records.
-	NodeTrimOffset ids.Offset
+	// NodeTrimOffset is a trim that the local log, which ends at EndOffset, justifies. Only that of Branch hides archived records.
+	NodeTrimOffset, EndOffset ids.Offset
 	// WriterFence is that of the configuration.
 	WriterFence topology.WriterFence
 	// ForcedTerm is the last term that an override began, or 0.
@@ -104,6 +104,8 @@ type Uploader struct {
 	branch branchName
 	// hasStoredFence is the last Task.WriterFence.IsSet that was compared with the store.
 	hasStoredFence bool
+	// pendingTrim waits for the log that justifies it.
+	pendingTrim pendingTrim
 	// description is the last that was compared with the store, and catalogEntry the entry that has it, if any.
 	description  Description
 	catalogEntry CatalogEntry
