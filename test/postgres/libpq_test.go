@@ -195,6 +195,9 @@ func TestPostgresLogsInWithRareFilesThatPsqlAccepts(t *testing.T) {
 		knownbug.ExpectFailure(t, "A few rare files that `psql` accepts fail here", failurePattern, err)
 	}
 	expectLogin(fmt.Sprintf("%s sslmode=verify-ca sslrootcert='%s/root'", f.dsn, home), "unknown authority")
+	_, err := logIn(t, fmt.Sprintf("%s sslmode=prefer sslrootcert='%s/root'", f.dsn, home))
+	require.ErrorContains(t, err, "has a TRUSTED CERTIFICATE that is not supported")
+	require.ErrorContains(t, err, "sslmode=prefer does not continue without TLS")
 	t.Setenv("PGSERVICE", "clinic")
 	expectLogin(f.dsn, "failed to read service")
 }

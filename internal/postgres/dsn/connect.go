@@ -128,7 +128,10 @@ func PrepareForSCRAM(password string) string {
 	return prepared
 }
 
-// connectAddress tries with and without TLS, in the order of sslmode.
+var errNoFallback = errors.New("sslmode=prefer does not continue without TLS after this failure, since psql may not have it; " +
+	"correct the cause, or set sslmode=disable")
+
+// connectAddress tries with and without TLS, in the order of sslmode. It gives TLS up only where libpq is known to.
 func (h Host) connectAddress(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, connectError) {
 	tlsChoices := []bool{true}
 	switch mode := h.parameters["sslmode"]; {
@@ -152,7 +155,10 @@ func (h Host) connectAddress(ctx context.Context, config *pgconn.Config) (*pgcon
 		if !attempt.isTLSRefused || len(tlsChoices) == 1 {
 			failures = append(failures, attemptError{err, attempt.isDialed.Load() && !hasAnswer})
 		}
-		if !attempt.isTLSRefused && !attempt.hasTLSFailed && !hasSQLState(err, classInvalidAuthorization) {
+		if !attempt.isTLSRefused && !isUntrustedByLibpq(err) && !hasSQLState(err, classInvalidAuthorization) {
+			if attempt.hasTLSFailed && len(tlsChoices) > 1 && tlsChoices[0] {
+				failures = append(failures, errNoFallback)
+			}
 			break
 		}
 	}

@@ -5,12 +5,14 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/asn1"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -32,6 +34,9 @@ type trustStore struct {
 	// roots is nil for the operating system's. It has only self-signed certificates, since OpenSSL ends a chain at no other.
 	roots         *x509.CertPool
 	intermediates []*x509.Certificate
+	// rootList has the content of roots. skippedBlock describes a block of the file that OpenSSL may take for an authority.
+	rootList     []*x509.Certificate
+	skippedBlock string
 	// revocations is nil unless revocation is checked.
 	revocations *revocationLists
 }
@@ -60,9 +65,12 @@ func (p parameters) loadTrustStore() (*trustStore, error) {
 	for _, block := range blocks {
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		switch {
-		case err != nil: // As in CertPool.AppendCertsFromPEM. The file may hold revocation lists too.
+		case err != nil && strings.HasSuffix(block.Type, "CERTIFICATE"):
+			store.skippedBlock = fmt.Sprintf("%s has a %s that is not supported (%v)", path, block.Type, err)
+		case err != nil: // The file may hold revocation lists too.
 		case bytes.Equal(certificate.RawIssuer, certificate.RawSubject):
 			store.roots.AddCert(certificate)
+			store.rootList = append(store.rootList, certificate)
 		default:
 			store.intermediates = append(store.intermediates, certificate)
 		}
@@ -79,7 +87,7 @@ func (s *trustStore) verifyChain(sent []*x509.Certificate) error {
 	}
 	chains, err := sent[0].Verify(options)
 	if err != nil {
-		return fmt.Errorf("the server's certificate failed verification against sslrootcert: %w", err)
+		return s.describeFailure(sent, fmt.Errorf("the server's certificate failed verification against sslrootcert: %w", err))
 	}
 	if err := checkServerPurpose(sent[0]); err != nil {
 		return err
@@ -106,6 +114,33 @@ func (s *trustStore) verifyChain(sent []*x509.Certificate) error {
 		}
 	}
 	return nil
+}
+
+// untrustedError is a failure of the verification that OpenSSL has too.
+type untrustedError struct{ error }
+
+func (e untrustedError) Unwrap() error { return e.error }
+
+func isUntrustedByLibpq(err error) bool { return errors.As(err, new(untrustedError)) }
+
+// describeFailure returns err as an untrustedError if the server's certificate has expired, or none of the roots has signed its chain.
+func (s *trustStore) describeFailure(sent []*x509.Certificate, err error) error {
+	mayBeIssuer := func(root *x509.Certificate) bool {
+		return slices.ContainsFunc(slices.Concat(sent, s.intermediates), func(issued *x509.Certificate) bool {
+			err := root.CheckSignature(issued.SignatureAlgorithm, issued.RawTBSCertificate, issued.Signature)
+			return err == nil || errors.Is(err, x509.ErrUnsupportedAlgorithm) || errors.As(err, new(x509.InsecureAlgorithmError))
+		})
+	}
+	switch {
+	case time.Now().After(sent[0].NotAfter):
+		return untrustedError{err}
+	case s.skippedBlock != "":
+		return fmt.Errorf("%w; %s", err, s.skippedBlock)
+	case s.roots != nil && !slices.ContainsFunc(s.rootList, mayBeIssuer):
+		return untrustedError{err}
+	default:
+		return err
+	}
 }
 
 // checkServerPurpose checks the extensions of a server's own certificate that crypto/x509 ignores.
