@@ -194,7 +194,7 @@ func (f *changeFlags) isAwaited(change topology.Change, outcome *admin.Outcome) 
 	retiresArchive := change.Key == "archive_url" && outcome.Configuration.Archive.RetiringEpoch != 0
 	spansSites := change.Key == "sync_sites" && outcome.Configuration.Policy.SyncSites > 1
 	return f.wait || isAwaitedByDefault(change.Kind) || growsCommitSet || spansSites || retiresArchive ||
-		admin.RevokesActiveName(change, outcome.Configuration)
+		change.Key == "archive_key" || admin.RevokesActiveName(change, outcome.Configuration)
 }
 
 // describeLogPrefix starts a line about a change, since the environment may have chosen its log.

@@ -15,10 +15,14 @@ import (
 )
 
 // Main runs the command line of this process and returns its exit status.
-// The first SIGINT or SIGTERM cancels the command's context; a second one
+// The first SIGINT, SIGTERM or SIGHUP cancels the command's context; a second one
 // terminates the process.
 func Main() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // A handler would undo nohup.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	return Execute(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)

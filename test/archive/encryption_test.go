@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -43,6 +44,11 @@ func TestEncryptedArchiveSurvivesAMissingKeyARotationAndARestore(t *testing.T) {
 	f.appendRecords(10)
 	f.awaitArchived()
 	plainCount, plainRecords := len(f.listSegmentFiles()), f.formatRecords(0, f.end)
+
+	// A node that has not learned of the change would go on uploading plaintext.
+	f.Must(f.AddPartition(linkemulator.Partition{From: nodeNames[len(nodeNames)-1:]}))
+	f.requireResult(4, "stopped waiting", "policy", "set", "archive_key", firstID, "--yes", "--timeout", "1s")
+	f.Heal()
 
 	// No node has the key, so they hold the log.
 	f.MustRun("", "policy", "set", "archive_key", firstID, "--yes", "--wait")

@@ -163,26 +163,26 @@ func (p planner) describeGrants() {
 	}
 }
 
-// assessAccess is done once every reachable process enforces subject, a change of the grants or revocations in epoch.
-// If that ends some access, it also waits for each silent data node that may be running, since clients may reach it.
+// assessEnforcement is done once each of endpoints that answers enforces subject, a change in epoch. If that forbids
+// something, it also waits for each silent data node that may be running, since that goes on as before.
 // A node that starts serves nothing before it has the newest epoch, and a witness without that commits nothing.
-func assessAccess(status *Status, subject string, epoch ids.Epoch, endsAccess bool) Progress {
+func assessEnforcement(status *Status, endpoints []wire.Endpoint, subject string, epoch ids.Epoch, isRestriction bool) Progress {
 	var silent []string
-	for _, endpoint := range listEndpoints(status.Configuration) {
+	for _, endpoint := range endpoints {
 		switch reply, hasReply := status.replies[endpoint]; {
 		case !hasReply || reply.err == nil && reply.process.getEpoch() != 0 && reply.process.getEpoch() < epoch:
 			return newPending("%s to learn of epoch %d", endpoint.Name, epoch)
 		case reply.err == nil:
-		case endsAccess && status.Configuration.FindNode(endpoint.Name) != nil && !errors.Is(reply.err, syscall.ECONNREFUSED):
-			return newPending("%s, which does not answer (%v); if it runs, it still admits what epoch %d forbids", endpoint.Name, reply.err, epoch)
+		case isRestriction && status.Configuration.FindNode(endpoint.Name) != nil && !errors.Is(reply.err, syscall.ECONNREFUSED):
+			return newPending("%s, which does not answer (%v); if it runs, it does not enforce epoch %d", endpoint.Name, reply.err, epoch)
 		default:
 			silent = append(silent, endpoint.Name)
 		}
 	}
 	if len(silent) > 0 {
-		return newDone("the %s are in force, except on %s, which did not answer and will learn of them later", subject, formatNames(silent))
+		return newDone("%s in force, except on %s, which did not answer and will learn of that later", subject, formatNames(silent))
 	}
-	return newDone("the %s are in force on every process", subject)
+	return newDone("%s in force on every process", subject)
 }
 
 // RevokesActiveName reports whether change, which gave committed, revokes a certificate that the processes have admitted until then.

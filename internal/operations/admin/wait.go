@@ -162,10 +162,10 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
 		return assessWrites(status)
 	case topology.KindGrantAccess, topology.KindRevokeAccess:
-		return assessAccess(status, "grants", committed.Epoch, change.Kind == topology.KindRevokeAccess)
+		return assessEnforcement(status, listEndpoints(status.Configuration), "the grants are", committed.Epoch, change.Kind == topology.KindRevokeAccess)
 	case topology.KindRevoke:
 		if RevokesActiveName(change, committed) {
-			return assessAccess(status, "revocations", committed.Epoch, true)
+			return assessEnforcement(status, listEndpoints(status.Configuration), "the revocation is", committed.Epoch, true)
 		}
 	case topology.KindSetDatabase:
 		return assessDatabase(status, committed)
@@ -175,6 +175,9 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 			return newPending("another node to replace %s in the commit set", member.Name)
 		}
 	case topology.KindSetPolicy:
+		if change.Key == "archive_key" { // Any member may become the uploader.
+			return assessEnforcement(status, ListNodeEndpoints(status.Configuration), "archive_key is", committed.Epoch, true)
+		}
 		if missing := findUnprotectedLog(status); change.Key == "sync_sites" && missing != "" {
 			return newPending("%s", missing)
 		}
