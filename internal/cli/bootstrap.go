@@ -33,7 +33,7 @@ it cannot start an empty cluster in place of one that has lost its disks.`,
 			return err
 		}
 		var status *admin.Status
-		err = provision.UseGenesis(clientContext, func(genesis *provision.Genesis) (err error) {
+		err = provision.UseGenesis(command.Context(), clientContext, func(genesis *provision.Genesis) (err error) {
 			status, err = bootstrapCluster(command.Context(), client, genesis, time.Duration(timeout))
 			return err
 		})

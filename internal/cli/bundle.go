@@ -42,7 +42,7 @@ func prepareBundle(command *cobra.Command, change *topology.Change, role pki.Rol
 			// This clock, not a witness's, stamped the certificates and will stamp the next one.
 			change.Revocation = topology.Revocation{Name: node.Name, IssuedBefore: issuer.GetNextIssueTime(node.Name)}
 		}
-		writeBundle = func(report *changeReport) error { return writeNewBundle(command, report, issuer, role, node) }
+		writeBundle = func(report *changeReport) error { return writeNewBundle(command, report, role, node) }
 	case errors.Is(openErr, provision.ErrNoAuthority):
 		err = provision.ValidateBundleName(node.Name)
 		writeBundle = func(*changeReport) error {
@@ -58,12 +58,16 @@ func prepareBundle(command *cobra.Command, change *topology.Change, role pki.Rol
 	return writeBundle, nil
 }
 
-func writeNewBundle(command *cobra.Command, report *changeReport, issuer *provision.Issuer, role pki.Role, node config.Node) error {
+func writeNewBundle(command *cobra.Command, report *changeReport, role pki.Role, node config.Node) error {
 	// A process that is starting could read the new key with the old certificate.
 	isRunning := command.Context().Value(runningProcessKey{}) != nil
-	issuer.KeepsCertificates, issuer.Revocations = isRunning || report.Epoch == report.PreviousEpoch, report.Configuration.Revocations
-	issuer.HasCurrentRevocations = report.Epoch != report.PreviousEpoch
-	bundle, err := issuer.AddProcess(role, node, admin.ListWitnessEndpoints(report.Configuration))
+	var bundle provision.Bundle
+	err := useIssuer(command, func(issuer *provision.Issuer) (err error) { // A rotation may have advanced since prepareBundle.
+		issuer.KeepsCertificates, issuer.Revocations = isRunning || report.Epoch == report.PreviousEpoch, report.Configuration.Revocations
+		issuer.HasCurrentRevocations = report.Epoch != report.PreviousEpoch
+		bundle, err = issuer.AddProcess(role, node, admin.ListWitnessEndpoints(report.Configuration))
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("%s is added, but its bundle was not written; correct the cause and repeat the command: %w", node.Name, err)
 	}

@@ -35,6 +35,15 @@ func openIssuer(command *cobra.Command) (*provision.Issuer, error) {
 	return provision.OpenIssuer(clientContext)
 }
 
+// useIssuer is openIssuer for a command that writes bundles.
+func useIssuer(command *cobra.Command, use func(*provision.Issuer) error) error {
+	clientContext, err := loadContext(command)
+	if err != nil {
+		return err
+	}
+	return provision.UseIssuer(command.Context(), clientContext, use)
+}
+
 // defineIssuance completes a command that writes certificates.
 func defineIssuance(command *cobra.Command, run func(*provision.Issuer, []string) error) *cobra.Command {
 	validity := units.Duration(pki.DefaultValidity)
@@ -44,17 +53,15 @@ func defineIssuance(command *cobra.Command, run func(*provision.Issuer, []string
 		if time.Duration(validity) < time.Second {
 			return newUsageError("--validity is %s, expected at least 1s", validity)
 		}
-		issuer, err := openIssuer(command)
-		if err != nil {
-			return err
-		}
-		issuer.Validity = time.Duration(validity)
-		if err := consultCluster(command, issuer); errors.As(err, new(*topology.RefusalError)) {
-			return classifyProvisionError(err)
-		} else if err != nil {
-			printProgress(command, "warning: %v; if the name was revoked since its last certificate, repeat `epochlog cert renew` when the cluster answers", err)
-		}
-		return classifyProvisionError(run(issuer, arguments))
+		return useIssuer(command, func(issuer *provision.Issuer) error {
+			issuer.Validity = time.Duration(validity)
+			if err := consultCluster(command, issuer); errors.As(err, new(*topology.RefusalError)) {
+				return classifyProvisionError(err)
+			} else if err != nil {
+				printProgress(command, "warning: %v; if the name was revoked since its last certificate, repeat `epochlog cert renew` when the cluster answers", err)
+			}
+			return classifyProvisionError(run(issuer, arguments))
+		})
 	}
 	return command
 }
@@ -210,7 +217,8 @@ func newCertRenewCommand() *cobra.Command {
 		Long: `Give each bundle a new key and certificate, even if the old one has expired or is
 revoked. Give a name from 'cert list', or the path of a bundle. After a revocation
 by name, the cluster must answer, or the context must list that revocation.
-With an external authority, this writes a new signing request for a revoked name.
+With an external authority, this writes a new key and signing request, and only
+in place of a revoked certificate.
 --all omits the bundles that are revoked, or whose process has left the cluster.
 
 Then copy the bundle's tls directory over the one on its host. Running processes

@@ -1,14 +1,22 @@
 package deployment
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/operations/provision"
 )
 
 // startDisposable runs a bundle, and returns a function that kills it, and one that also empties its volume.
@@ -68,4 +76,41 @@ func TestBootstrapStartsAClusterOnlyOnce(t *testing.T) {
 	requireResult(t, run("bootstrap")(), 3, "init --from-archive")
 	require.NoError(t, os.WriteFile(genesisPath, interruptedGenesis, 0o600))
 	waitForResult(t, run("bootstrap"), 3, "has restarted with an empty disk")
+}
+
+func TestBootstrapIsRefusedOnlyIfItStartsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	_, port, _ := net.SplitHostPort(w.nodeAddress) // It is free on the workspace's other hosts.
+	w.runScript(fmt.Sprintf(`sed -i '/^witnesses/s/}]/}, { name = "witness-2", site = "main", address = "%s:%s" }, `+
+		`{ name = "witness-3", site = "main", address = "%s:%[2]s" }]/' topology.toml`,
+		strings.Replace(w.host, ".74.", ".75.", 1), port, strings.Replace(w.host, ".74.", ".76.", 1)))
+	requireResult(t, w.runCommand("", "init", "topology.toml", "--empty-volumes"), 0, "")
+	w.startDisposable("node", "main-1")
+	clientContext, err := config.LoadContext(filepath.Join(w.directory, ".epochlog/context.toml"))
+	require.NoError(t, err)
+	client, err := admin.NewClient(clientContext)
+	require.NoError(t, err)
+	defer client.Close()
+	for _, witness := range clientContext.Witnesses {
+		w.startDisposable("witness", witness.Name)
+	}
+	// The stored ticket of a witness that has restarted since is not its present one.
+	interruptBootstrap := func(restartedNames ...string) {
+		errInterrupted := errors.New("interrupted")
+		require.ErrorIs(t, provision.UseGenesis(t.Context(), clientContext, func(genesis *provision.Genesis) error {
+			clustertest.WaitUntil(t, func() (err error) {
+				genesis.Tickets, err = client.CollectBootstrapTickets(t.Context(), genesis.Configuration)
+				return err
+			})
+			for _, name := range restartedNames {
+				genesis.Tickets[name] = "earlier"
+			}
+			return cmp.Or(genesis.Store(), errInterrupted)
+		}), errInterrupted)
+	}
+	interruptBootstrap("witness-2", "witness-3")
+	requireResult(t, w.runCommand("", "bootstrap"), 3, "has restarted with an empty disk")
+	interruptBootstrap("witness-3") // It fails if the refused command has delivered anything.
+	waitForResult(t, func() clustertest.Result { return w.runCommand("", "bootstrap") }, 0, "main-1 accepts writes")
 }

@@ -48,20 +48,29 @@ func (c *Client) fetchBootstrapTicket(ctx context.Context, witness wire.Endpoint
 	return reply.Ticket, err
 }
 
-// SendGenesis gives genesis to each witness process that has its ticket still. One that has restarted may have lost a disk since.
+// SendGenesis gives genesis to each witness process that has its ticket still. One that has restarted may have lost a disk since,
+// so only the others can admit it. The error is a *topology.RefusalError only if no witness has a configuration.
 func (c *Client) SendGenesis(ctx context.Context, genesis *topology.View, tickets map[string]string) (failures error) {
+	var recipients []wire.Endpoint
+	var restarted []string
 	for _, witness := range ListWitnessEndpoints(genesis) {
-		ticket, err := c.fetchBootstrapTicket(ctx, witness)
-		switch {
-		case err != nil || ticket == "":
-		case ticket != tickets[witness.Name]:
-			err = topology.Refuse("it has restarted with an empty disk since the first attempt, and may have lost data. " +
-				"If another process has a configuration, follow `epochlog status`; if the cluster was never used, run `epochlog init` again")
-		default:
-			err = c.callProcess(ctx, requestTimeout, witness, PathBootstrap, BootstrapMessage{ticket, genesis}, &BootstrapMessage{})
+		switch ticket, err := c.fetchBootstrapTicket(ctx, witness); {
+		case err != nil:
+			return fmt.Errorf("%s does not answer (%w); start it, and repeat this command", witness.Name, err)
+		case ticket == tickets[witness.Name]:
+			recipients = append(recipients, witness)
+		case ticket != "":
+			restarted = append(restarted, witness.Name)
 		}
-		if err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", witness.Name, err))
+	}
+	if len(recipients)+len(restarted) == len(genesis.Witnesses) && len(recipients) < genesis.GetMajority() {
+		return topology.Refuse("%s has restarted with an empty disk since the first attempt, and may have lost data. "+
+			"If a data node has a configuration, follow `epochlog status`; if the cluster was never used, run `epochlog init` again", formatNames(restarted))
+	}
+	for _, witness := range recipients {
+		message := BootstrapMessage{tickets[witness.Name], genesis}
+		if err := c.callProcess(ctx, requestTimeout, witness, PathBootstrap, message, &BootstrapMessage{}); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w; repeat this command", witness.Name, err))
 		}
 	}
 	return failures

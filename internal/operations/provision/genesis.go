@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 const genesisFileName = "genesis.json"
@@ -28,16 +28,12 @@ func writeGenesis(context *config.Context, configuration *topology.View) error {
 	return (&Genesis{Configuration: configuration, path: filepath.Join(context.AuthorityDirectory, genesisFileName)}).Store()
 }
 
-// UseGenesis calls bootstrap with the Genesis of context, which no other process has meanwhile. It deletes it if that succeeds.
-func UseGenesis(context *config.Context, bootstrap func(*Genesis) error) error {
-	if context.AuthorityDirectory == "" {
-		return ErrNoAuthority
-	}
-	lock, err := vfs.OS.Lock(filepath.Join(context.AuthorityDirectory, "lock"))
-	if err != nil {
-		return fmt.Errorf("lock %s: %w", context.AuthorityDirectory, err)
-	}
-	defer lock.Close()
+// UseGenesis calls bootstrap with the Genesis of clientContext, which no other process has meanwhile. It deletes it if that succeeds.
+func UseGenesis(ctx context.Context, clientContext *config.Context, bootstrap func(*Genesis) error) error {
+	return lockAuthority(ctx, clientContext, func() error { return consumeGenesis(clientContext, bootstrap) })
+}
+
+func consumeGenesis(context *config.Context, bootstrap func(*Genesis) error) error {
 	genesis := &Genesis{path: filepath.Join(context.AuthorityDirectory, genesisFileName)}
 	content, err := os.ReadFile(genesis.path)
 	if errors.Is(err, fs.ErrNotExist) {

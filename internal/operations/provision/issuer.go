@@ -2,6 +2,7 @@ package provision
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -379,12 +380,12 @@ func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle
 	return bundle, errors.Join(err, writeFile(files.Authority, i.rootsPEM), writeFile(files.Key, issued.Key), writeFile(files.Certificate, issued.Certificate))
 }
 
-// writeSigningRequest keeps an existing request and its key, which may be certified already, unless the name was revoked since.
+// writeSigningRequest keeps an existing request and its key, which may be certified already, unless the name or that key's certificate was revoked since.
 func (i *Issuer) writeSigningRequest(path string, files pki.Files, request pki.Request) error {
 	existingPEM, _ := os.ReadFile(path)
 	existing, _ := pki.ParseSigningRequest(existingPEM) // One that cannot be read supersedes nothing.
 	latest := topology.Revocation{IssuedBefore: request.Supersedes, Generation: request.Generation}
-	if _, err := os.Stat(files.Key); err == nil && !existing.IsOlderThan(latest) {
+	if _, err := os.Stat(files.Key); err == nil && !existing.IsOlderThan(latest) && !i.isKeyRevoked(files) {
 		return nil
 	}
 	requestPEM, keyPEM, err := pki.CreateSigningRequest(i.context.Cluster, request)
@@ -392,4 +393,15 @@ func (i *Issuer) writeSigningRequest(path string, files pki.Files, request pki.R
 		return err
 	}
 	return errors.Join(writeFile(files.Authority, i.rootsPEM), writeFile(path, requestPEM), writeFile(files.Key, keyPEM))
+}
+
+// isKeyRevoked reports whether the certificate in files is revoked, and is for the key beside it.
+func (i *Issuer) isKeyRevoked(files pki.Files) bool {
+	certificatePEM, _ := os.ReadFile(files.Certificate) // A missing file does not parse.
+	keyPEM, _ := os.ReadFile(files.Key)
+	_, identity, err := pki.ParseChain(certificatePEM)
+	if err == nil {
+		_, err = tls.X509KeyPair(certificatePEM, keyPEM)
+	}
+	return err == nil && identity.IsRevoked(i.Revocations)
 }
