@@ -63,12 +63,18 @@ func (c *backupChecker) listFindings(command *cobra.Command, view *topology.View
 	switch backups, err := c.listBackups(ctx, command, view); {
 	case err == nil:
 		c.hasListedAny.Store(true)
+		status := backup.Summarize(backups, view.GetRecoveryWindow(), time.Now())
+		isReplaced := !status.NewestAt.IsZero() && !status.IsNewestInherited && !status.IsWindowBroken(view.GetRecoveryWindow(), time.Now())
 		for _, b := range backups {
+			remedy := listBackupsCommand
+			if isReplaced && b.State != backup.StateUnreadable {
+				remedy = "epochlog postgres backup delete " + b.ID
+			}
 			if b.IsUnrestorable() {
-				findings.add(admin.SeverityWarning, "backup_unrestorable", "epochlog postgres backup delete "+b.ID, "%v", b.CheckRestorable())
+				findings.add(admin.SeverityWarning, "backup_unrestorable", remedy, "%v", b.CheckRestorable())
 			}
 		}
-		findings.judge(backup.Summarize(backups), view.GetRecoveryWindow(), time.Duration(c.maxAge), time.Now())
+		findings.judge(status, view.GetRecoveryWindow(), time.Duration(c.maxAge), time.Now())
 	case time.Now().Before(c.getDeadline()):
 		findings.add(admin.SeverityWarning, "backups_unchecked", "",
 			"the backups are not checked: %v; give this command read access to the archive, or --max-backup-age 0", err)
@@ -112,11 +118,12 @@ func (f *backupFindings) judge(status wire.BackupStatus, window, maxAge time.Dur
 	case status.NewestAt.IsZero():
 		f.add(admin.SeverityCritical, "no_restorable_backup", createBackupCommand,
 			"no backup in the archive can be restored to the end of the log")
-	case status.IsNewestInherited:
-		f.add(admin.SeverityWarning, "archive_inherited", createBackupCommand,
-			"the database has no backup of its own yet; until it has, keep the objects of the cluster from which this one was restored")
 	case now.Sub(status.NewestAt) > maxAge:
 		f.add(admin.SeverityWarning, "backup_old", createBackupCommand, "the newest restorable backup is older than %s", units.Duration(maxAge))
+	}
+	if status.IsNewestInherited {
+		f.add(admin.SeverityWarning, "archive_inherited", listBackupsCommand, "the database has no backup of its own yet, or none before "+
+			"its recovery_window; until it has, keep the objects of the cluster from which this one was restored")
 	}
 	if status.IsWindowBroken(window, now) {
 		f.add(admin.SeverityCritical, "backup_window_broken", listBackupsCommand,

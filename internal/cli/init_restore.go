@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,8 +75,26 @@ func (f *restoreFlags) restoreCluster(ctx context.Context, description *config.T
 	if failure, isLogError := errors.AsType[*provision.LogError](err); isLogError && len(logs) > 1 {
 		err = fmt.Errorf("%w; to restore the other logs without it, add --exclude-log-id %d", err, failure.Entry.Log)
 	}
+	if err == nil {
+		report.recordHeir(ctx, cluster.Genesis.ClusterID, logs)
+	}
 	slices.SortFunc(report.Logs, func(left, right *archiveReport) int { return strings.Compare(left.Log, right.Log) })
 	return cluster, err
+}
+
+// recordHeir only warns, since a restore needs no more than read access.
+func (r *initReport) recordHeir(ctx context.Context, heir ids.ClusterID, logs []provision.ArchivedLog) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(provision.MaxConcurrentLogs)
+	for _, log := range logs {
+		if log.HasSegment() && log.Entry.Log != ids.DefaultLog { // That one is never deleted.
+			group.Go(func() error { return cmp.Or(ctx.Err(), log.RecordHeir(ctx, heir)) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("run no `epochlog archive purge` of these logs until the new nodes have started, "+
+			"since the restore cannot be recorded in the archive: %v", err))
+	}
 }
 
 func (r *initReport) addOrigin(origin *archiveReport) {

@@ -116,7 +116,15 @@ failure_timeout belongs to the cluster. New logs start with the settings of the 
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: topology.PolicyKeys,
 	}
-	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
+	addArchiveSettingsFlag(command.Flags(), new(string))
+	setPolicy := defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
 		return topology.Change{Kind: topology.KindSetPolicy, Key: arguments[0], Value: arguments[1]}, nil
-	})
+	}).RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := checkArchiveMove(command, arguments); err != nil {
+			return err
+		}
+		return setPolicy(command, arguments)
+	}
+	return command
 }

@@ -236,8 +236,9 @@ func newBackupDeleteCommand() *cobra.Command {
 		Use:   "delete ID",
 		Short: "Delete a backup, or what an interrupted one has left",
 		Long: `Delete the objects of a backup. The WAL stays. A backup that is still running fails.
-It refuses the last backup that can be restored to the end of the log, and one that
-recovery_window needs. Of a registered backup, it deletes only the registration.`,
+It refuses a finished backup in any state unless others reach the end of the log and
+cover its part of recovery_window, and it reads those in full first. Of a registered
+backup, it deletes only the registration.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return source.runWithBackups(command, func(_ *client.Client, repository *backup.Repository, backups []*backup.Backup) error {
@@ -250,7 +251,9 @@ recovery_window needs. Of a registered backup, it deletes only the registration.
 						return err
 					}
 				}
-				switch err := repository.DeleteUnlessLast(command.Context(), b, allowsLast); {
+				line := newProgressLine(command.ErrOrStderr())
+				err = repository.DeleteUnlessLast(command.Context(), b, allowsLast, showBytes(line, "Verifying the backup that replaces it"))
+				switch line.finish(); {
 				case errors.Is(err, backup.ErrLastBackup):
 					return withExitStatus(exitRefused, fmt.Errorf("%w; wait for another, or pass --allow-last", err))
 				case errors.Is(err, backup.ErrNeededByWindow):

@@ -151,6 +151,25 @@ func waitForArchiveID(ctx context.Context, log *admin.Client, view *topology.Vie
 	return view, err
 }
 
+// newPolicyCheck returns one that waits up to timeout for the cluster. Without a witness majority, which any change
+// needs, it takes the newest configuration that a process knows.
+func newPolicyCheck(log *admin.Client, initial *topology.View, timeout time.Duration) *backup.PolicyCheck {
+	readCurrent := func(ctx context.Context) (*topology.Configuration, error) {
+		for deadline := time.Now().Add(timeout); ; {
+			view, err := log.ReadCommittedLog(ctx, initial)
+			if err != nil {
+				view, err = log.GetConfiguration(ctx)
+			}
+			if err == nil {
+				return &view.Configuration, nil
+			} else if admin.IsUnknownLog(err) || time.Now().After(deadline) || wait.Sleep(ctx, archivePollInterval) != nil {
+				return nil, err
+			}
+		}
+	}
+	return &backup.PolicyCheck{Initial: &initial.Configuration, ReadCurrent: readCurrent}
+}
+
 func (c *backupCreator) createBackup(command *cobra.Command, log *admin.Client, view *topology.View, creation *backupCreation) error {
 	ctx, options := command.Context(), c.CreateOptions
 	view, err := waitForArchiveID(ctx, log, view, c.Timeout)
@@ -171,6 +190,10 @@ func (c *backupCreator) createBackup(command *cobra.Command, log *admin.Client, 
 	if err := repository.DeleteAbandoned(ctx, backups, time.Now()); err != nil {
 		printProgress(command, "WARNING: %s: cannot delete an interrupted backup: %s", creation.Log, sanitizeText(err.Error()))
 	}
+	if err := repository.CopyDescriptors(ctx, backups); err != nil {
+		printProgress(command, "WARNING: %s: cannot copy the descriptor of a backup: %s", creation.Log, sanitizeText(err.Error()))
+	}
+	repository.Policy = newPolicyCheck(log, view, c.Timeout)
 	current := backup.FindCurrent(backup.ListStored(backups))
 	if current != nil && !current.IsInherited && time.Since(current.FinishedAt).Abs() < time.Duration(c.maxAge) {
 		creation.Backup, creation.IsSkipped = new(describeBackup(current)), true

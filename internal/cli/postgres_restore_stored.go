@@ -89,7 +89,7 @@ func (f *storedRestoreFlags) runRestore(command *cobra.Command, logClient *clien
 	}
 	if !f.isDryRun {
 		line := newProgressLine(command.ErrOrStderr())
-		fetch := restore.Fetch{Repository: repository, JobCount: f.jobs.getCount(), Progress: showBytes(line, "Fetching")}
+		fetch := restore.Fetch{Repository: repository, JobCount: f.jobs.getCount(), Progress: showBytes(line, "Fetching"), IsNamed: f.backupID != ""}
 		options.Report = line.wrapReport(options.Report)
 		recovery, err := restore.RecoverStoredBackup(command.Context(), logClient, fetch, backups, options)
 		line.finish()
@@ -99,7 +99,7 @@ func (f *storedRestoreFlags) runRestore(command *cobra.Command, logClient *clien
 	if err != nil {
 		return withExitStatus(exitRefused, err)
 	}
-	return printReport(command, restorePlan{options.DataDirectory, describeBackup(chosen), tablespaces}, func(output io.Writer) {
+	return printReport(command, restorePlan{options.DataDirectory, describeBackup(chosen.Backup), tablespaces}, func(output io.Writer) {
 		fmt.Fprintf(output, "Would fetch backup %s of PostgreSQL %s, finished at %s, to %s: %s, from %s in the archive.\n",
 			chosen.ID, sanitizeText(chosen.ServerVersion), formatTargetTime(chosen.FinishedAt), options.DataDirectory,
 			units.FormatBytes(chosen.ByteCount), units.FormatBytes(chosen.StoredBytes))

@@ -148,7 +148,7 @@ func TestPostgresRestorePicksTheBackupForItsTarget(t *testing.T) {
 	forked.execute("INSERT INTO commits VALUES (7)")
 	list := f.listBackups()
 	require.Equal(t, "the states", list.getStates(first, second), "current restorable")
-	require.Equal(t, "the timelines of the ranges", fmt.Sprint(len(list.Ranges), list.Ranges[0].Timeline, list.Ranges[1].Timeline), "2 2 1")
+	require.Equal(t, "the timelines of the ranges", fmt.Sprint(len(list.Ranges), list.Ranges[0].Timeline, list.Ranges[1].Timeline), "2 1 2")
 	f.awaitArchived()
 
 	f.cluster.Must(f.cluster.Kill("main", "east"))
@@ -158,11 +158,11 @@ func TestPostgresRestorePicksTheBackupForItsTarget(t *testing.T) {
 	latest.expectOnlyCommits("1,2,7")
 	f.restoreFromArchive(second, "abandoned", "--archive", url, "--allow-stale", "--target-timeline", "1").expectOnlyCommits("1,2,3,4,5,6")
 	// Both ends of a listed range are targets.
-	abandoned := f.listBackups("--archive", url).Ranges[1]
+	abandoned := f.listBackups("--archive", url).Ranges[0]
 	for index, target := range []time.Time{abandoned.From, abandoned.Until.Add(-time.Microsecond)} {
-		restored := f.restoreFromArchive(second, fmt.Sprint("end-", index),
+		restored := f.restoreFromArchive([]string{first, second}[index], fmt.Sprint("end-", index),
 			"--archive", url, "--target-timeline", "1", "--target-time", target.Format(time.RFC3339Nano))
-		restored.expectOnlyCommits([]string{"1,2,3,4", "1,2,3,4,5"}[index])
+		restored.expectValue("SELECT coalesce(string_agg(id::text, ',' ORDER BY id), '') FROM commits", []string{"", "1,2,3,4,5"}[index])
 	}
 }
 

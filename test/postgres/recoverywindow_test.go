@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -129,6 +130,10 @@ func TestPostgresRegisteredPgBackRestBackupReleasesLogAndRestores(t *testing.T) 
 	label := string(content)
 
 	register := []string{"postgres", "backup", "register", "-", "--name", "weekly", "--json", "--timeout", "1m"}
+	require.Equal(t, "the status without a system ID", f.cluster.Run(label, register...).Status, 2)
+	require.Equal(t, "the status for another database", f.cluster.Run(label, append(register, "--system-id", "1")...).Status, 3)
+	systemID := regexp.MustCompile(`(?m)^db-system-id=(\d+)$`).FindStringSubmatch(runPgBackRest("repo-get", "backup/ehr/backup.info"))[1]
+	register = append(register, "--system-id", systemID)
 	if result := f.cluster.Run(strings.Replace(label, "28 (file", "30 (file", 1), register...); result.Status != 3 {
 		t.Fatalf("the label of another backup gave %v, expected status 3", result)
 	}

@@ -68,7 +68,11 @@ func (s *Service) explainArchiveFailure(ctx context.Context, archived *archiver.
 	case !isDurable: // A retry reads the object again, so no reader acts on a failure that the cluster may forget.
 		return wire.NewError(wire.CodeUnavailable, "the node has yet to store the result of a read of the archive")
 	case !isUnreadable || errors.Is(err, archive.ErrNotFound): // The next attempt lists the store again.
-		return wire.NewError(wire.CodeUnavailable, "cannot read the archive: %v", err)
+		refusal := wire.NewError(wire.CodeUnavailable, "cannot read the archive: %v", err)
+		if missing, isMissing := errors.AsType[*archive.MissingKeyError](err); isMissing {
+			refusal.NextOffset = missing.Next
+		}
+		return refusal
 	default:
 		refusal := wire.NewError(wire.CodeUnavailable, "the archive cannot serve offsets %d to %d: %v", unreadable.Segment.GetServedRange().First.Offset, unreadable.Segment.End.Offset-1, err)
 		if refusal.NextOffset = unreadable.Segment.End.Offset; errors.Is(err, archive.ErrDamaged) && !errors.Is(err, archive.ErrRefused) {

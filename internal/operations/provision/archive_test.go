@@ -153,3 +153,25 @@ func TestTwoLogsWithOneNameAreRestoredOnlyAfterAChoice(t *testing.T) {
 	first := restored.Logs[0]
 	require.Equal(t, "ID, name, kind and trim", fmt.Sprintln(first.Log, first.Name, first.LogKind, first.TrimOffset), "8 orders records 3\n")
 }
+
+func TestEveryStoreMustLeadToTheSameCluster(t *testing.T) {
+	var selection LogSelection
+	for _, clusters := range [][]ids.ClusterID{{"lost"}, {"lost", "later"}} {
+		url := "file://" + t.TempDir()
+		store, err := archive.OpenStore(url, archive.StoreOptions{})
+		require.NoError(t, err)
+		for _, cluster := range clusters {
+			log := ids.LogID(10*len(clusters) + len(cluster))
+			archiveHourlyLog(t, store, &topology.Configuration{
+				Cluster: cluster, Log: log, Name: fmt.Sprint("orders-", log), Epoch: 3, Policy: loadSample(t).Policy,
+			})
+		}
+		selection.URLs = append(selection.URLs, url)
+	}
+	_, _, err := SelectLogs(t.Context(), selection)
+	require.ErrorContains(t, err, "choose one with --archive-cluster")
+	selection.Cluster = "lost"
+	logs, _, err := SelectLogs(t.Context(), selection)
+	require.NoError(t, err)
+	require.Equal(t, "the count of logs", len(logs), 2)
+}

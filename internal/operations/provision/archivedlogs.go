@@ -23,7 +23,7 @@ func (l ArchivedLog) GetName() string { return cmp.Or(l.Entry.Name, fmt.Sprint("
 
 // LogSelection says which logs to restore.
 type LogSelection struct {
-	// URLs has the stores of one cluster. Unless Cluster is set, the first decides which.
+	// URLs has the stores of one cluster. Unless Cluster is set, each must lead to the same.
 	URLs         []string
 	StoreOptions archive.StoreOptions
 	Cluster      ids.ClusterID
@@ -34,12 +34,17 @@ type LogSelection struct {
 // ones. Of a log whose archive_url has changed from one store to another, it takes the later archive.
 func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog, warnings []string, err error) {
 	logsByID, newestEntries := map[ids.LogID]ArchivedLog{}, map[ids.LogID]archive.CatalogEntry{}
+	requested := selection.Cluster
 	for _, url := range selection.URLs {
 		store, err := archive.OpenStore(url, selection.StoreOptions)
 		if err != nil {
 			return nil, nil, err
 		}
-		cluster, err := archive.ReadCluster(ctx, store, selection.Cluster)
+		cluster, err := archive.ReadCluster(ctx, store, requested)
+		if err == nil && cmp.Or(selection.Cluster, cluster.ID) != cluster.ID {
+			err = fmt.Errorf("it is of cluster %s, and that at %s of cluster %s; choose one with --archive-cluster",
+				cluster.ID, selection.URLs[0], selection.Cluster)
+		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("open the archive at %s: %w", url, err)
 		}

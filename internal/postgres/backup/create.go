@@ -41,7 +41,7 @@ func (r *Repository) Create(ctx context.Context, logClient *client.Client, optio
 	if err := archive.CheckKey(r.getStore(), r.KeyID); err != nil {
 		return nil, err
 	}
-	a, err := r.OpenWAL(ctx, nil)
+	a, err := r.OpenWAL(ctx)
 	if errors.Is(err, logview.ErrEmptyLog) {
 		return nil, fmt.Errorf("%w; run `epochlog postgres attach --wait` first", err)
 	} else if err != nil {
@@ -130,7 +130,8 @@ func (r *Repository) storeParts(ctx context.Context, server *pgserver.Server, b 
 		return err
 	}
 	stop := context.AfterFunc(parts.ctx, func() { _ = socket.Close() })
-	c := copier{response: response{conn: server.Conn, timeout: options.Timeout}, parts: parts, progress: options.Progress}
+	c := copier{parts: parts, progress: options.Progress}
+	c.response = response{conn: server.Conn, timeout: options.Timeout, onWarning: options.OnWarning}
 	c.onStart = func() { commitMarker(ctx, server, options.OnWarning) }
 	if err = c.copyBackup(options.IsCheckpointSpread); err != nil {
 		err = cmp.Or(context.Cause(ctx), fmt.Errorf("copy the database from %s: %w", pgserver.FormatHost(server.Host), err))
@@ -181,7 +182,11 @@ func (r *Repository) finishDescriptor(ctx context.Context, a *logview.View, b *B
 	if b.FinishedAt = finishedAt.UTC().Truncate(time.Microsecond); lastCommitTime.After(b.FinishedAt) {
 		b.FinishedAt = lastCommitTime
 	}
-	if err := r.writeDescriptor(ctx, b); err != nil {
+	if err := r.writeDescriptor(ctx, b, descriptorName, descriptorCopyName); err != nil {
+		return err
+	}
+	// A change of archive_url looks for descriptors first, so one of the two sees the other.
+	if err := r.Policy.confirm(ctx); err != nil {
 		return err
 	}
 	// A concurrent deletion may have removed parts, and an expiry WAL.

@@ -68,7 +68,7 @@ func (w window) planExpiry(ctx context.Context, backups []*Backup) (plan expiryP
 		case isSuperseded && w.isAfter(b):
 			plan.expired = append(plan.expired, b)
 		case b.State == StateRestorable:
-			plan.keepFrom(b.Reach.FirstOffset, w.getTimeLeft(b))
+			plan.keepFrom(b.reaches[0].FirstOffset, w.getTimeLeft(b))
 		default: // It may be repaired. Without a pin, its offset is 0.
 			plan.keepFrom(b.pinOffset, w.getTimeLeft(b))
 		}

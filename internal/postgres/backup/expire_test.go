@@ -241,7 +241,7 @@ func TestDeletionRefusesABackupThatTheWindowNeeds(t *testing.T) {
 	var refused []string
 	for _, b := range f.listBackups() {
 		cloned := f.clone()
-		if err := cloned.openRepository().DeleteUnlessLast(t.Context(), b, false); err != nil {
+		if err := cloned.openRepository().DeleteUnlessLast(t.Context(), b, false, ignoreProgress); err != nil {
 			require.ErrorIs(t, err, backup.ErrNeededByWindow)
 			refused = append(refused, f.names[b.ID])
 		}
@@ -265,7 +265,7 @@ func TestConcurrentDeletionAndExpiryLeaveABackup(t *testing.T) {
 				f := original.clone()
 				repository := f.openRepository()
 				outer := func() { _, _ = f.expire() } // The window must survive any result.
-				inner := func() { _ = repository.DeleteUnlessLast(t.Context(), c, false) }
+				inner := func() { _ = repository.DeleteUnlessLast(t.Context(), c, false, ignoreProgress) }
 				if !isExpiryInterrupted {
 					outer, inner = inner, outer
 				}

@@ -9,7 +9,7 @@ import (
 )
 
 // StartTestBackup stores the pin and, unless it is registered, the one part of a backup.
-func (r *Repository) StartTestBackup(ctx context.Context, descriptor Descriptor, pinOffset client.Offset) (*Backup, error) {
+func (r *Repository) StartTestBackup(ctx context.Context, descriptor Descriptor, pinOffset client.Offset, content string) (*Backup, error) {
 	b := r.newBackup(descriptor.StartedAt)
 	descriptor.ID = b.ID
 	b.Descriptor = descriptor
@@ -20,12 +20,12 @@ func (r *Repository) StartTestBackup(ctx context.Context, descriptor Descriptor,
 	if err != nil {
 		return nil, err
 	}
-	return b, parts.finish(parts.addFile("PG_VERSION", 3, strings.NewReader("15\n"), nil, func() {}))
+	return b, parts.finish(parts.addFile("PG_VERSION", int64(len(content)), strings.NewReader(content), nil, func() {}))
 }
 
 // FinishTestBackup stores the descriptor.
 func (r *Repository) FinishTestBackup(ctx context.Context, b *Backup, finishedAt time.Time) error {
-	a, err := r.OpenWAL(ctx, nil)
+	a, err := r.OpenWAL(ctx)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ import (
 
 const (
 	segmentBytes   = 1 << 20
+	pageBytes      = 8192
 	recoveryWindow = 10 * units.Day
 	// Each segment of WAL has a checkpoint record at checkpointIndex, with checkpointBytes of data.
 	checkpointIndex, checkpointBytes = walformat.LongPageHeaderBytes, 88
@@ -46,12 +47,15 @@ type fixture struct {
 	committed *topology.Configuration
 	// names maps the ID of a backup to its name in the test.
 	names map[string]string
+	// commitTimes has those of the commits in the next segment of WAL, and backupContent is the file of the next backup.
+	commitTimes   []time.Time
+	backupContent string
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, names: map[string]string{}}
+	f := &fixture{t: t, names: map[string]string{}, backupContent: "15\n"}
 	f.store = &archive.MemoryStore{ReadClock: func() time.Time { return f.storeTime }}
-	f.configuration = topology.Configuration{Cluster: "cluster", Log: 7, Name: "orders", LogKind: topology.LogKindPostgres}
+	f.configuration = topology.Configuration{Cluster: "cluster", Log: 7, Name: "orders", Term: 1, LogKind: topology.LogKindPostgres}
 	f.configuration.Archive.ID = "id"
 	f.configuration.Policy.Archive = topology.ArchivePolicy{URL: "file:///archive", RecoveryWindow: recoveryWindow}
 	f.committed = new(f.configuration)
@@ -59,15 +63,25 @@ func newFixture(t *testing.T) *fixture {
 		Database: walformat.Database{SystemID: 1, SegmentBytes: segmentBytes}, Next: walformat.Position{Timeline: 1, LSN: segmentBytes},
 		IsCompressing: true, MaxWALBytes: 128 << 10, PageBytes: 8192,
 	}
-	_, err := archive.Create(t.Context(), f.store, archive.Identity{ID: "id", Cluster: "cluster", Log: 7})
-	require.NoError(t, err)
-	f.log, err = wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data", CacheBytes: 64 << 20})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = f.log.Close() })
+	f.createArchive()
+	f.openLog()
 	f.setAge(40)
 	f.finishSegment()
 	f.appendWALSegment()
 	return f
+}
+
+func (f *fixture) createArchive() {
+	identity := archive.Identity{ID: "id", Cluster: f.configuration.Cluster, Log: 7, Ancestors: f.configuration.Archive.Ancestors}
+	_, err := archive.Create(f.t.Context(), f.store, identity)
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) openLog() {
+	log, err := wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data", CacheBytes: 64 << 20})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = log.Close() })
+	f.log = log
 }
 
 // setAge sets both clocks to dayCount days before the present.
@@ -120,7 +134,8 @@ func (f *fixture) damageObject(keyPart string) {
 func (f *fixture) appendBatch(kind record.Kind, recordCount int, encoded []byte) {
 	state := f.log.GetState()
 	require.NoError(f.t, f.log.Append(record.Seal(encoded, record.Header{
-		PreviousChecksum: state.LastChecksum, RecordCount: recordCount, Term: 1, Start: state.End, Kind: kind, UnixNano: f.hostTime.UnixNano(),
+		PreviousChecksum: state.LastChecksum, RecordCount: recordCount, Term: f.configuration.Term, Start: state.End,
+		Kind: kind, UnixNano: f.hostTime.UnixNano(),
 	}).Bytes))
 }
 
@@ -139,7 +154,17 @@ func (f *fixture) appendWALSegment() (control []byte) {
 	binary.NativeEndian.PutUint64(control[datadir.ControlCheckpointLSNOffset:], lsn)
 	binary.NativeEndian.PutUint64(control[datadir.ControlCheckpointOffset:], lsn)
 	binary.NativeEndian.PutUint32(control[datadir.ControlCheckpointOffset+8:], uint32(f.cursor.Next.Timeline))
+	binary.NativeEndian.PutUint64(control[datadir.ControlCheckpointOffset+64:], uint64(f.hostTime.Unix()))
 	data := make([]byte, segmentBytes)
+	for index, committedAt := range f.commitTimes {
+		page := data[(index+1)*pageBytes:]
+		binary.NativeEndian.PutUint64(page[walformat.PageAddressIndex:], uint64(f.cursor.Next.LSN)+uint64((index+1)*pageBytes))
+		commit := page[walformat.PageHeaderBytes:]
+		binary.NativeEndian.PutUint32(commit, walformat.ShortDataIndex+8)
+		commit[17], commit[walformat.RecordHeaderBytes], commit[walformat.ShortLengthIndex] = 1, 255, 8 // RM_XACT_ID, and short data.
+		binary.NativeEndian.PutUint64(commit[walformat.ShortDataIndex:], uint64(committedAt.UnixMicro()-walformat.PostgresEpochMicroseconds))
+	}
+	f.commitTimes = nil
 	binary.NativeEndian.PutUint32(data[walformat.PageBytesIndex:], 8192)
 	binary.NativeEndian.PutUint32(data[checkpointIndex:], walformat.ShortDataIndex+checkpointBytes)
 	data[checkpointIndex+walformat.ShortLengthIndex] = checkpointBytes
@@ -159,10 +184,11 @@ func (f *fixture) appendWALSegment() (control []byte) {
 
 // runUploader lets a new uploader do all its work. No node claims any log.
 func (f *fixture) runUploader(review *archive.BackupReview) error {
-	a, err := archive.Open(f.t.Context(), f.store, "cluster", 7)
+	a, err := archive.Open(f.t.Context(), f.store, f.configuration.Cluster, 7)
 	state, uploader := f.log.GetState(), new(archive.Uploader)
 	task := &archive.Task{
-		Branch: archive.Branch{Terms: state.Terms, Kind: topology.LogKindPostgres}, Description: archive.Describe(&f.configuration),
+		Branch:      archive.Branch{Terms: state.Terms, Kind: topology.LogKindPostgres, TrimOffset: f.configuration.ForcedTrimOffset},
+		Description: archive.Describe(&f.configuration), KeyID: f.configuration.Policy.Archive.KeyID,
 		Saved: state.End.Position, AuditInterval: time.Second, Now: f.hostTime, ReadClock: time.Now,
 		MaxAge: recoveryWindow, KeepFrom: state.End.Position, ExpiresByBackups: true, KeepOffset: review.KeepOffset,
 	}
@@ -183,13 +209,17 @@ func (f *fixture) openRepository() *backup.Repository {
 	snapshot, err := archive.ReadOwnSnapshot(f.t.Context(), f.store, &f.configuration)
 	require.NoError(f.t, err)
 	repository := restore.NewArchivedBackups(snapshot, restore.Options{})
-	repository.RecoveryWindow = f.configuration.GetRecoveryWindow()
+	repository.RecoveryWindow, repository.KeyID = f.configuration.GetRecoveryWindow(), f.configuration.Policy.Archive.KeyID
 	return repository
 }
 
 // startBackup begins one, dayCount days ago. A name that starts with "registered" is another tool's.
 func (f *fixture) startBackup(name string, dayCount int) *backup.Backup {
 	f.setAge(dayCount)
+	return f.startBackupNow(name)
+}
+
+func (f *fixture) startBackupNow(name string) *backup.Backup {
 	start, pinOffset := f.cursor.Next, f.cursor.Offset
 	descriptor := backup.Descriptor{
 		Timeline: start.Timeline, StartLSN: start.LSN + checkpointIndex, EndLSN: start.LSN + backupBytes, StartedAt: f.hostTime,
@@ -197,7 +227,7 @@ func (f *fixture) startBackup(name string, dayCount int) *backup.Backup {
 	if descriptor.Control = f.appendWALSegment(); strings.HasPrefix(name, "registered") {
 		descriptor.Control, descriptor.Registration = nil, &backup.Registration{Name: name, SystemID: f.cursor.SystemID}
 	}
-	b, err := f.openRepository().StartTestBackup(f.t.Context(), descriptor, pinOffset)
+	b, err := f.openRepository().StartTestBackup(f.t.Context(), descriptor, pinOffset, f.backupContent)
 	require.NoError(f.t, err)
 	f.names[b.ID] = name
 	return b
@@ -250,12 +280,12 @@ func (f *fixture) requireState(expectedBackups string, expectedSegmentCount int)
 func (f *fixture) requireWindowRestorable(timelines ...walformat.Timeline) {
 	f.t.Helper()
 	ctx, repository, backups := f.t.Context(), f.openRepository(), f.listBackups()
-	a, err := repository.OpenWAL(ctx, nil)
+	a, err := repository.OpenWAL(ctx)
 	require.NoError(f.t, err)
 	for _, timeline := range timelines {
 		chosen, err := backup.Choose(ctx, backups, backup.Target{Time: time.Now().Add(-recoveryWindow), Timeline: timeline})
 		require.NoError(f.t, err)
-		require.NoError(f.t, repository.ReadExtents(ctx, chosen, 1, func(int64, int64) {}, func(backup.Extent) error { return nil }))
+		require.NoError(f.t, repository.ReadExtents(ctx, chosen.Backup, 1, func(int64, int64) {}, func(backup.Extent) error { return nil }))
 		line, err := a.FindHistory(ctx, timeline)
 		require.NoError(f.t, err)
 		end, err := a.FindTimelineEnd(ctx, timeline)
@@ -263,3 +293,5 @@ func (f *fixture) requireWindowRestorable(timelines ...walformat.Timeline) {
 		require.NoError(f.t, a.CopyWAL(ctx, line, a.GetSegmentStart(chosen.StartLSN), end, io.Discard))
 	}
 }
+
+func ignoreProgress(int64, int64) {}

@@ -22,6 +22,8 @@ type Label struct {
 	Name          string
 	Start         walformat.Position
 	CheckpointLSN walformat.LSN
+	// SystemID is not in the file. Without it, nothing tells two new databases apart, whose backups have equal LSNs.
+	SystemID walformat.SystemID
 }
 
 // ParseLabel refuses the label of a standby, since no record of the WAL ends such a backup.
@@ -50,5 +52,6 @@ func ParseLabel(text string) (Label, error) {
 	} else if startLSN == 0 || checkpointLSN < startLSN {
 		return Label{}, fmt.Errorf("%w: its checkpoint at %s does not follow its start at %s", ErrInvalidLabel, checkpointLSN, startLSN)
 	}
-	return Label{fields["LABEL"], walformat.Position{Timeline: walformat.Timeline(timeline), LSN: startLSN}, checkpointLSN}, nil
+	start := walformat.Position{Timeline: walformat.Timeline(timeline), LSN: startLSN}
+	return Label{Name: fields["LABEL"], Start: start, CheckpointLSN: checkpointLSN}, nil
 }

@@ -94,7 +94,12 @@ func (r *Repository) newPartWriter(ctx context.Context, b *Backup, jobCount int)
 	}
 	w := &partWriter{backup: b, encoder: encoder, free: make(chan *partBuffers, jobCount+1)}
 	w.group, w.ctx = errgroup.WithContext(ctx)
-	w.store = func(index int, content []byte) error { return r.createObject(w.ctx, b.getPartKey(index), content) }
+	w.store = func(index int, content []byte) error {
+		if err := r.Policy.confirm(w.ctx); err != nil { // The part has no row of after this check.
+			return err
+		}
+		return r.createObject(w.ctx, b.getPartKey(index), content)
+	}
 	for range cap(w.free) {
 		w.free <- new(partBuffers)
 	}
@@ -197,7 +202,7 @@ func (r *Repository) ReadExtents(ctx context.Context, b *Backup, jobCount int, p
 	group, groupCtx := errgroup.WithContext(ctx)
 	for range min(jobCount, b.PartCount) {
 		group.Go(func() error {
-			reader := partReader{r.getStore(), decoder, make([]byte, maxPartBytes), make([]byte, 0, maxPartBytes)}
+			reader := partReader{r.Snapshot, decoder, make([]byte, maxPartBytes), make([]byte, 0, maxPartBytes)}
 			for index := int(nextIndex.Add(1) - 1); index < b.PartCount; index = int(nextIndex.Add(1) - 1) {
 				extents, err := reader.readPart(groupCtx, b, index)
 				if err := cmp.Or(context.Cause(groupCtx), err); err != nil {
@@ -221,7 +226,7 @@ func (r *Repository) ReadExtents(ctx context.Context, b *Backup, jobCount int, p
 
 // partReader must not be used after an error, since the store may still write to compressed.
 type partReader struct {
-	store             archive.Store
+	snapshot          *archive.Snapshot
 	decoder           *zstd.Decoder
 	compressed, plain []byte
 }
@@ -229,7 +234,7 @@ type partReader struct {
 // readPart returns extents that are valid until the next call.
 func (r partReader) readPart(ctx context.Context, b *Backup, index int) (extents []Extent, err error) {
 	key := b.getPartKey(index)
-	byteCount, err := r.store.Read(ctx, key, 0, r.compressed)
+	byteCount, err := r.snapshot.ReadObject(ctx, key, r.compressed)
 	if isObjectFailure(err) {
 		return nil, damageError{key, err}
 	} else if err != nil {

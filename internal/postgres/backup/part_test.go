@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -134,4 +135,25 @@ func TestOnlyAnOldIncompleteBackupIsAbandoned(t *testing.T) {
 	backups, err := r.List(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "the number of backups at the end", len(backups), 0)
+}
+
+func TestNoPartIsStoredAfterAChangeOfTheStoreOrTheKey(t *testing.T) {
+	for expectedError, change := range map[string]func(*topology.Configuration){
+		"archive_key has changed": func(c *topology.Configuration) { c.Policy.Archive.KeyID = "0123456789abcdef" },
+		"archive_url has changed": func(c *topology.Configuration) { c.Archive.Generation++ },
+		"or is changing":          func(c *topology.Configuration) { c.Archive.RetiringEpoch++ },
+	} {
+		r, current := newTestRepository(t), new(topology.Configuration)
+		r.Policy = &PolicyCheck{
+			Initial: new(*current), ReadCurrent: func(context.Context) (*topology.Configuration, error) { return current, nil },
+		}
+		parts, err := r.newPartWriter(t.Context(), r.newBackup(time.Now()), 1)
+		require.NoError(t, err)
+		require.NoError(t, parts.store(0, []byte("before")))
+		change(current)
+		require.ErrorContains(t, parts.finish(parts.addDirectory("after")), expectedError)
+		backups, err := r.listObjects(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "the count of parts", backups[0].partCount, 1)
+	}
 }

@@ -26,7 +26,7 @@ type Registration struct {
 func (r *Repository) Register(ctx context.Context, backups []*Backup, label Label, timeout time.Duration) (*Backup, error) {
 	for _, b := range backups {
 		start := walformat.Position{Timeline: b.Timeline, LSN: b.StartLSN}
-		if b.IsRegistered() && !b.IsInherited && b.isOfPresentWAL() && start == label.Start {
+		if b.IsRegistered() && !b.IsInherited && b.isOfPresentWAL() && start == label.Start && b.systemID == label.SystemID {
 			return b, nil
 		}
 	}
@@ -66,7 +66,10 @@ func (r *Repository) waitForBackupEnd(ctx context.Context, label Label, timeout 
 	from := label.Start.LSN
 	for deadline := time.Now().Add(timeout); ; {
 		isLastAttempt := time.Now().After(deadline)
-		a, err := r.OpenWAL(ctx, nil)
+		a, err := r.OpenWAL(ctx)
+		if err == nil {
+			err = a.CheckSystemID(label.SystemID)
+		}
 		if err != nil {
 			return nil, 0, err
 		}
@@ -120,7 +123,7 @@ func (r *Repository) PlanRegisteredTrim(ctx context.Context, b *Backup) (basebac
 	if !includes(b.Reach.view.History, b.GetEnd()) {
 		return basebackup.TrimPlan{}, fmt.Errorf("%w: backup %s does not lead to the log's end", walformat.ErrMismatch, b.ID)
 	}
-	a, err := r.OpenWAL(ctx, nil) // The backup's view may have been extended into the archive.
+	a, err := r.OpenWAL(ctx) // The backup's view may have been extended into the archive.
 	if err != nil {
 		return basebackup.TrimPlan{}, err
 	}

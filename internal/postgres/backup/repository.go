@@ -30,11 +30,14 @@ const (
 	maxDescriptorBytes = 1 << 20
 
 	descriptorName = "backup.json"
+	// descriptorCopyName is stored after descriptorName, and deleted before it. So no loss of one object makes a backup pass for incomplete.
+	descriptorCopyName = "backup-copy.json"
 	// damageName exists from a failed verification until one succeeds.
 	damageName = "damaged"
 	// deletionPrefix starts the name of a mark of DeleteUnlessLast or Expire. The backup counts, but justifies no other's deletion.
 	deletionPrefix = "deleting-"
 	// pinPrefix precedes an offset before which the backup needs no record. That object is stored first, and stays.
+	// With the directory, which names the cluster and the log, it identifies the backup's WAL.
 	pinPrefix = "pin-"
 	// verifiedName exists once an expiry has read the whole backup.
 	verifiedName = "verified"
@@ -44,7 +47,7 @@ const (
 var (
 	keyPattern = regexp.MustCompile(
 		`/(\d{8}T\d{6}Z-[A-Z2-7]{6})/(\d{8}\.tar\.zst(?:\.[0-9a-f]{16}\.dare)?|` +
-			`backup\.json|damaged|verified|deleting-[A-Z2-7]{6}|pin-[0-9a-f]{16})$`)
+			`backup(?:-copy)?\.json|damaged|verified|deleting-[A-Z2-7]{6}|pin-[0-9a-f]{16})$`)
 
 	// ErrUnknownBackup reports an ID of which the archive has no object.
 	ErrUnknownBackup = errors.New("the archive has no such backup")
@@ -55,16 +58,27 @@ var (
 // Repository is the backups of one log, and the WAL with which they are restored.
 type Repository struct {
 	Snapshot *archive.Snapshot
-	// OpenWAL returns the WAL that a recovery from start, which may be nil, would read.
-	OpenWAL func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error)
-	// HasCluster is true if that WAL comes from a running cluster, whose nodes also have what is not archived.
-	HasCluster bool
-	// OpenArchivedWAL, which is set with HasCluster, is OpenWAL without the cluster. Only that reads the WAL before a start-over.
-	OpenArchivedWAL func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error)
+	// OpenGeneration returns the WAL that Snapshot has of the generation with the given offset.
+	OpenGeneration func(context.Context, client.Offset) (*logview.View, error)
+	// OpenClusterWAL is nil without a running cluster. Its nodes serve only the last generation, but also what is not archived.
+	OpenClusterWAL func(context.Context) (*logview.View, error)
+	// Policy must be set to store a backup.
+	Policy *PolicyCheck
 	// RecoveryWindow is the policy's, 0 if that has none, or UnknownWindow.
 	RecoveryWindow time.Duration
 	// KeyID is the policy's, for new backups.
 	KeyID topology.ArchiveKeyID
+}
+
+// HasCluster reports whether the WAL comes from a running cluster.
+func (r *Repository) HasCluster() bool { return r.OpenClusterWAL != nil }
+
+// OpenWAL returns the last generation.
+func (r *Repository) OpenWAL(ctx context.Context) (*logview.View, error) {
+	if r.HasCluster() {
+		return r.OpenClusterWAL(ctx)
+	}
+	return r.OpenGeneration(ctx, r.Snapshot.Branch.TrimOffset)
 }
 
 // Descriptor is the object that completes a backup.
@@ -94,11 +108,15 @@ type Descriptor struct {
 // IsRegistered reports whether another tool keeps the backup's files.
 func (d *Descriptor) IsRegistered() bool { return d.Registration != nil }
 
-func (d *Descriptor) getRecoveryStart() (*datadir.RecoveryStart, error) {
-	if !d.IsRegistered() {
-		return datadir.ParseRecoveryStart(d.Control)
+func (d *Descriptor) parseSystemID() (walformat.SystemID, error) {
+	if d.IsRegistered() {
+		return d.Registration.SystemID, nil
 	}
-	return &datadir.RecoveryStart{SystemID: d.Registration.SystemID, Position: walformat.Position{Timeline: d.Timeline, LSN: d.StartLSN}}, nil
+	start, err := datadir.ParseRecoveryStart(d.Control)
+	if err != nil {
+		return 0, err
+	}
+	return start.SystemID, nil
 }
 
 // GetEnd returns the position at which the backup becomes consistent.
@@ -121,6 +139,8 @@ const (
 	StateIncomplete State = "incomplete"
 	StateDamaged    State = "damaged"
 	StateLacksWAL   State = "lacks_wal"
+	// StateUnreadable is that of a backup which may be intact, but whose key or format this process lacks.
+	StateUnreadable State = "unreadable"
 )
 
 // Backup is a backup at the moment of a listing. Its Descriptor has only an ID if that object is missing or damaged.
@@ -139,18 +159,23 @@ type Backup struct {
 	// isAheadOfArchive is true for StateLacksWAL if the backup's WAL may be yet to be uploaded.
 	isAheadOfArchive bool
 	directory        string
+	systemID         walformat.SystemID
+	// reaches has the generations with the backup's WAL, oldest first, also if its objects are damaged.
+	reaches []Reach
+	// generation is the first of those, or else that of its pin.
+	generation client.Offset
 	listing
 }
 
 // listing sums up the objects of a backup.
 type listing struct {
-	partCount                      int
-	partBytes                      int64
-	keyID                          topology.ArchiveKeyID
-	hasDescriptor, isMarkedDamaged bool
-	isMarkedForDeletion            bool
-	isCold, isVerified, hasPin     bool
-	pinOffset                      client.Offset
+	partCount                            int
+	partBytes                            int64
+	keyID                                topology.ArchiveKeyID
+	hasDescriptor, hasDescriptorCopy     bool
+	isMarkedDamaged, isMarkedForDeletion bool
+	isCold, isVerified, hasPin           bool
+	pinOffset                            client.Offset
 	// writtenAt is the time of the newest object, and completedAt that of the descriptor, by the store's clock.
 	writtenAt, completedAt time.Time
 }
@@ -161,6 +186,8 @@ func (l *listing) add(name string, entry archive.Entry) {
 		l.isMarkedForDeletion = true
 	case name == descriptorName:
 		l.hasDescriptor, l.completedAt = true, entry.StoredAt
+	case name == descriptorCopyName:
+		l.hasDescriptorCopy, l.completedAt = true, entry.StoredAt // The descriptor is listed after it.
 	case name == verifiedName:
 		l.isVerified = true
 	case strings.HasPrefix(name, pinPrefix):
@@ -215,18 +242,27 @@ func (r *Repository) getStore() archive.Store { return r.Snapshot.GetStore() }
 
 func generateSuffix() string { return rand.Text()[:6] }
 
+func (r *Repository) getOwnDirectory() string {
+	directories := r.Snapshot.ListBackupDirectories()
+	return directories[len(directories)-1]
+}
+
 func (r *Repository) newBackup(now time.Time) *Backup {
-	id, directories := now.UTC().Format(idLayout)+"-"+generateSuffix(), r.Snapshot.ListBackupDirectories()
-	b := &Backup{Descriptor: Descriptor{ID: id, StartedAt: now.UTC()}, directory: directories[len(directories)-1] + "/" + id}
+	id := now.UTC().Format(idLayout) + "-" + generateSuffix()
+	b := &Backup{Descriptor: Descriptor{ID: id, StartedAt: now.UTC()}, directory: r.getOwnDirectory() + "/" + id}
 	b.keyID = r.KeyID
 	return b
 }
 
 // listObjects returns the backups with only their listings. It ignores any other key.
-func (r *Repository) listObjects(ctx context.Context) (backups []*Backup, err error) {
-	directories := r.Snapshot.ListBackupDirectories()
+func (r *Repository) listObjects(ctx context.Context) ([]*Backup, error) {
+	return listDirectories(ctx, r.getStore(), r.Snapshot.ListBackupDirectories()...)
+}
+
+// listDirectories takes those of the ancestors first.
+func listDirectories(ctx context.Context, store archive.Store, directories ...string) (backups []*Backup, err error) {
 	for index, directory := range directories {
-		for entry, err := range archive.ListEntries(ctx, r.getStore(), directory) {
+		for entry, err := range archive.ListEntries(ctx, store, directory) {
 			if err != nil {
 				return nil, err
 			}
@@ -244,7 +280,8 @@ func (r *Repository) listObjects(ctx context.Context) (backups []*Backup, err er
 	return backups, nil
 }
 
-// List returns every backup with its state, in the order of their ends in the log. Those without an end are first.
+// List returns every backup with its state, in the order of their ends in the log. Those without an end are first in their generation.
+// It fails only if the store or the cluster does.
 func (r *Repository) List(ctx context.Context) ([]*Backup, error) {
 	backups, err := r.listObjects(ctx)
 	if err != nil {
@@ -255,35 +292,49 @@ func (r *Repository) List(ctx context.Context) ([]*Backup, error) {
 
 // assessListed completes the result of listObjects.
 func (r *Repository) assessListed(ctx context.Context, backups []*Backup) ([]*Backup, error) {
-	assessor := assessor{Repository: r}
+	s, err := r.newAssessor(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, b := range backups {
+		b.generation = s.generations[s.findPinIndex(b)]
 		err := r.checkObjects(ctx, b)
-		if err == nil && b.State == "" {
-			err = assessor.assess(ctx, b)
+		if err == nil && b.EndLSN != 0 {
+			err = s.assess(ctx, b)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("backup %s: %w", b.ID, err)
 		}
 	}
-	sortByEnd(backups)
+	slices.SortFunc(backups, func(a, b *Backup) int {
+		return cmp.Or(cmp.Compare(a.generation, b.generation), a.GetEnd().Compare(b.GetEnd()), strings.Compare(a.ID, b.ID))
+	})
 	return backups, nil
 }
 
-func sortByEnd(backups []*Backup) {
-	slices.SortFunc(backups, func(a, b *Backup) int { return cmp.Or(a.GetEnd().Compare(b.GetEnd()), strings.Compare(a.ID, b.ID)) })
+// isComplete reports whether an object shows that the backup has finished. The copy alone is what a deletion by 0.4.0 leaves.
+func (l *listing) isComplete() bool {
+	return l.hasDescriptor || (l.hasDescriptorCopy || l.isVerified && !l.isMarkedForDeletion) && (l.hasPin || l.partCount > 0)
 }
 
 // checkObjects reads the descriptor, and sets the state if the listing contradicts it.
 func (r *Repository) checkObjects(ctx context.Context, b *Backup) error {
 	err := archive.ErrNotFound
-	if b.hasDescriptor {
-		err = r.readDescriptor(ctx, b)
+	if b.isComplete() {
+		if err = r.readDescriptor(ctx, b, descriptorName); isObjectFailure(err) && b.hasDescriptorCopy {
+			if copyErr := r.readDescriptor(ctx, b, descriptorCopyName); !isObjectFailure(copyErr) {
+				err = copyErr
+			}
+		}
 	}
+	_, isOfFormat := errors.AsType[formatError](err)
 	switch {
-	case errors.Is(err, archive.ErrNotFound):
+	case errors.Is(err, archive.ErrNotFound) && (!b.isComplete() || b.isMarkedForDeletion):
 		b.setProblem(StateIncomplete, "it is running or was interrupted; its last object is of %s", b.writtenAt.UTC().Format(time.RFC3339))
 	case isObjectFailure(err):
-		b.setProblem(StateDamaged, "%v", err)
+		b.setProblem(StateDamaged, "its %s cannot be read: %v", descriptorName, err)
+	case isOfFormat:
+		b.setProblem(StateUnreadable, "%v", err)
 	case err != nil:
 		return err
 	case b.partCount != b.PartCount || b.partBytes != b.StoredBytes:
@@ -293,27 +344,37 @@ func (r *Repository) checkObjects(ctx context.Context, b *Backup) error {
 		b.setProblem(StateDamaged, "some of its objects are %v", archive.ErrCold)
 	case b.isMarkedDamaged:
 		b.setProblem(StateDamaged, "its last verification found a damaged part")
+	case b.keyID != "" && !r.HasCluster(): // With a cluster, a command that only lists needs no key.
+		if _, err := r.getStore().Read(ctx, b.getPartKey(0), 0, make([]byte, 1)); errors.Is(err, archive.ErrNoKey) {
+			b.setProblem(StateUnreadable, "%v", err)
+		}
 	}
 	return nil
 }
+
+// formatError reports an intact descriptor that this build does not understand.
+type formatError struct{ error }
 
 // isObjectFailure tells the failure of one object from that of the store.
 func isObjectFailure(err error) bool {
 	return errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrNotFound) || errors.Is(err, archive.ErrCold)
 }
 
-func (r *Repository) readDescriptor(ctx context.Context, b *Backup) error {
-	key, buffer := b.directory+"/"+descriptorName, make([]byte, maxDescriptorBytes)
-	byteCount, err := r.getStore().Read(ctx, key, 0, buffer)
+func (r *Repository) readDescriptor(ctx context.Context, b *Backup, name string) error {
+	key, buffer := b.directory+"/"+name, make([]byte, maxDescriptorBytes)
+	byteCount, err := r.Snapshot.ReadObject(ctx, key, buffer)
 	if err != nil {
 		return err
 	}
 	var descriptor Descriptor
-	switch err := envelope.ParseJSON(buffer[:byteCount], formatVersion, &descriptor); {
+	if err = envelope.ParseJSON(buffer[:byteCount], formatVersion, &descriptor); err == nil {
+		b.systemID, err = descriptor.parseSystemID()
+	}
+	switch {
 	case errors.Is(err, envelope.ErrCorrupt):
 		return fmt.Errorf("%w %s: %w", archive.ErrDamaged, key, err)
 	case err != nil:
-		return fmt.Errorf("read %s: %w", key, err)
+		return formatError{fmt.Errorf("read %s: %w", key, err)}
 	case descriptor.ID != b.ID:
 		return fmt.Errorf("%w %s: it describes backup %q", archive.ErrDamaged, key, descriptor.ID)
 	}
@@ -321,14 +382,20 @@ func (r *Repository) readDescriptor(ctx context.Context, b *Backup) error {
 	return nil
 }
 
-func (r *Repository) writeDescriptor(ctx context.Context, b *Backup) error {
+// writeDescriptor stores the objects with the given names, in that order.
+func (r *Repository) writeDescriptor(ctx context.Context, b *Backup, names ...string) error {
 	encoded, err := envelope.SealJSON(formatVersion, b.Descriptor)
 	if err != nil {
 		return err
 	} else if len(encoded) > maxDescriptorBytes {
 		return fmt.Errorf("the backup's descriptor has %d bytes, expected at most %d", len(encoded), maxDescriptorBytes)
 	}
-	return r.createObject(ctx, b.directory+"/"+descriptorName, encoded)
+	for _, name := range names {
+		if err := r.createObject(ctx, b.directory+"/"+name, encoded); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writePin keeps an expiry from the WAL that b may need.

@@ -12,13 +12,17 @@ import (
 )
 
 // IsUnrestorable reports a complete backup of this cluster that a fault has made useless.
-func (b *Backup) IsUnrestorable() bool {
-	return b.State != StateRestorable && b.State != StateIncomplete && !b.IsInherited && !b.IsBeforeStartOver
+func (b *Backup) IsUnrestorable() bool { return b.isFaulty() && !b.IsInherited }
+
+func (b *Backup) isFaulty() bool {
+	return b.State != StateRestorable && b.State != StateIncomplete && !b.IsBeforeStartOver
 }
 
-// Summarize takes backups in the order of List. It omits those that are running, or whose WAL is yet to be archived.
-func Summarize(backups []*Backup) wire.BackupStatus {
+// Summarize takes backups in the order of List, and the recovery window that ends now, or 0.
+// It omits those that are running, or whose WAL is yet to be archived.
+func Summarize(backups []*Backup, window time.Duration, now time.Time) wire.BackupStatus {
 	status := wire.BackupStatus{IsKnown: true}
+	var hasInherited, hasOwnAnchor bool
 	for _, b := range backups {
 		if b.State == StateIncomplete || b.isAheadOfArchive {
 			continue
@@ -27,6 +31,8 @@ func Summarize(backups []*Backup) wire.BackupStatus {
 		if b.IsUnrestorable() {
 			status.UnrestorableCount++
 		}
+		hasInherited = hasInherited || b.IsInherited && (len(b.reaches) > 0 || b.IsBeforeStartOver)
+		hasOwnAnchor = hasOwnAnchor || !b.IsInherited && b.Reach.IsLogEnd && now.Sub(b.FinishedAt) >= window
 		switch {
 		case b.Reach.IsLogEnd:
 			if status.OldestAt.IsZero() {
@@ -35,9 +41,10 @@ func Summarize(backups []*Backup) wire.BackupStatus {
 			status.NewestAt, status.IsNewestInherited = b.FinishedAt, b.IsInherited
 		case status.OldestAt.IsZero():
 			isBeforeGap := b.isOfPresentWAL() && b.Reach.runEnd != b.Reach.view.Last.GetEnd()
-			status.HasBreak = status.HasBreak || b.IsUnrestorable() || isBeforeGap
+			status.HasBreak = status.HasBreak || b.isFaulty() || isBeforeGap
 		}
 	}
+	status.IsNewestInherited = status.IsNewestInherited || window > 0 && hasInherited && !hasOwnAnchor
 	return status
 }
 
@@ -61,7 +68,7 @@ func (r *Repository) Review(ctx context.Context, now time.Time, previous *archiv
 	if backups, err = r.assessListed(ctx, backups); err != nil {
 		return nil, err
 	}
-	review := &Review{BackupReview: &archive.BackupReview{Status: Summarize(backups), ListingDigest: digest}}
+	review := &Review{BackupReview: &archive.BackupReview{Status: Summarize(backups, r.RecoveryWindow, now), ListingDigest: digest}}
 	if slices.ContainsFunc(backups, func(b *Backup) bool { return b.isAheadOfArchive }) {
 		review.ListingDigest = ""
 	}
@@ -90,7 +97,7 @@ func digestListings(backups []*Backup) string {
 	digest := sha256.New()
 	for _, b := range backups {
 		fmt.Fprintln(digest, b.directory, b.partCount, b.partBytes, b.writtenAt.UnixNano(),
-			b.hasDescriptor, b.isMarkedDamaged, b.isMarkedForDeletion, b.isCold, b.isVerified)
+			b.hasDescriptor, b.hasDescriptorCopy, b.isMarkedDamaged, b.isMarkedForDeletion, b.isCold, b.isVerified)
 	}
 	return string(digest.Sum(nil))
 }

@@ -46,7 +46,8 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 type response struct {
 	conn *pgconn.PgConn
 	// timeout bounds the wait for each message after the checkpoint, so that one frozen server stops no schedule.
-	timeout time.Duration
+	timeout   time.Duration
+	onWarning func(string)
 	// rows holds the start, one row for each tablespace and the data directory, and finally the end.
 	rows [][]string
 	// data is the unread part of the last message, and header the message that starts the next section.
@@ -87,6 +88,8 @@ func (r *response) receive() error {
 		case tagArchive, tagManifest:
 			r.header = bytes.Clone(message.Data)
 		}
+	case *pgproto3.NoticeResponse:
+		return r.handleNotice(message)
 	case *pgproto3.ErrorResponse:
 		return pgconn.ErrorResponseToPgError(message)
 	case *pgproto3.ReadyForQuery:

@@ -71,3 +71,16 @@ func TestCopyFailsUnlessTheWholeResponseArrivesUnchanged(t *testing.T) {
 	failure := &pgproto3.ErrorResponse{Severity: "ERROR", Message: "checksum verification failure during base backup"}
 	require.ErrorContains(t, copyResponse(t, time.Minute, append(intact[:len(intact)-1], failure)), failure.Message)
 }
+
+func TestSkippedFileOfTheDatabaseFailsTheBackup(t *testing.T) {
+	for message, isFatal := range map[string]bool{
+		`skipping special file "./base/16384"`: true, `überspringe besondere Datei »./global«`: true, `ignore le fichier spécial « ./pg_xact »`: true,
+		`skipping special file "/mnt/space/PG_15_202209061/5"`: true, `skipping special file "./pg_hba.conf"`: false,
+		`skipping special file "./base.old"`: false, `skipping special file "./log/base"`: false, `ignore le fichier spécial « ./pg_log »`: false,
+	} {
+		warningCount := 0
+		r := response{onWarning: func(string) { warningCount++ }}
+		err := r.handleNotice(&pgproto3.NoticeResponse{SeverityUnlocalized: "WARNING", Routine: skippingRoutine, Message: message})
+		require.Equal(t, "the failure and the warning for "+message, [2]bool{err != nil, warningCount == 1}, [2]bool{isFatal, !isFatal})
+	}
+}

@@ -22,8 +22,11 @@ func (r *Repository) Verify(ctx context.Context, b *Backup, jobCount int, progre
 	if b.isMarkedDamaged && !b.IsInherited {
 		markErr = r.getStore().Delete(ctx, b.directory+"/"+damageName)
 	}
-	assessor := assessor{Repository: r}
-	if err := assessor.assess(ctx, b); err != nil || b.State != StateRestorable {
+	s, err := r.newAssessor(ctx)
+	if b.State, b.Problem = "", ""; err == nil {
+		err = s.assess(ctx, b)
+	}
+	if err != nil || b.State != StateRestorable {
 		return markErr, err
 	}
 	a := b.Reach.view

@@ -2,13 +2,11 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
-	"github.com/epochlog/epochlog/internal/units"
 )
 
 // UnknownWindow stands for the recovery window without a cluster, which alone knows it. It includes every backup.
@@ -86,35 +84,4 @@ func (w window) findAnchors(ctx context.Context, lines []walformat.History, cand
 		}
 	}
 	return anchors, nil
-}
-
-// checkWindowWithout fails if b alone restores some time in the window. It requires that b is restorable.
-func (r *Repository) checkWindowWithout(ctx context.Context, b *Backup, others []*Backup) error {
-	w, err := r.readWindow(ctx, time.Now())
-	if err != nil {
-		return err
-	}
-	backups := append(slices.Clone(others), b)
-	sortByEnd(backups)
-	lines, err := w.listTimelines(ctx, backups)
-	if err != nil {
-		return err
-	}
-	for _, line := range lines {
-		if !includes(line, b.GetEnd()) {
-			continue
-		}
-		refusal := fmt.Errorf("%w, since no other restores all of its part of the last %s on timeline %d",
-			ErrNeededByWindow, units.Duration(w.duration), line.GetTimeline())
-		if w.duration == UnknownWindow {
-			refusal = fmt.Errorf("it is the oldest of timeline %d, and only the cluster knows whether %w", line.GetTimeline(), ErrNeededByWindow)
-		}
-		if err := r.checkAnyReplacement(ctx, others, refusal, func(other *Backup) bool {
-			return other.State == StateRestorable && includes(line, other.GetEnd()) && other.Reach.runEnd.Compare(b.Reach.runEnd) >= 0 &&
-				(w.isAfter(other) || !other.FinishedAt.After(b.FinishedAt))
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
 }

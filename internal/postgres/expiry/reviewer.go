@@ -78,7 +78,10 @@ func (r *Reviewer) review(
 	}
 	repository := restore.NewArchivedBackups(snapshot, restore.Options{})
 	// Until the store has the branch of an override or a start-over, it shows WAL that the log has given up.
-	isCurrent := snapshot.Branch.Terms.LastTerm() >= configuration.ForcedTerm && snapshot.Branch.TrimOffset == configuration.ForcedTrimOffset
+	// A later term than the configuration's may be that of an override which has deposed this site, and its witnesses.
+	lastTerm := snapshot.Branch.Terms.LastTerm()
+	isCurrent := configuration.ForcedTerm <= lastTerm && lastTerm <= configuration.Term &&
+		snapshot.Branch.TrimOffset == configuration.ForcedTrimOffset
 	if isCurrent {
 		repository.RecoveryWindow = configuration.GetRecoveryWindow()
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A gap is a range of records that cannot be read, between others that can: it was never archived, or its objects
-// are lost, damaged or cold. A search steps over it, so that only a read of its own WAL fails.
+// are lost, damaged, cold or under a missing key. A search steps over it, so that only a read of its own WAL fails.
 
 // FindGapEnd returns the offset after the gap that a read has met, or 0 for any other result.
 func FindGapEnd(err error) client.Offset {
@@ -23,6 +23,8 @@ func FindGapEnd(err error) client.Offset {
 		return absent.Next
 	} else if unreadable, isUnreadable := errors.AsType[*objectarchive.UnreadableError](err); isUnreadable {
 		return unreadable.Segment.End.Offset
+	} else if missing, isMissing := errors.AsType[*objectarchive.MissingKeyError](err); isMissing {
+		return missing.Next
 	}
 	return 0
 }

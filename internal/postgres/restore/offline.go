@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/postgres/datadir"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	objectarchive "github.com/epochlog/epochlog/internal/storage/archive"
 )
@@ -39,73 +39,47 @@ func (o *Options) getStoreOptions() objectarchive.StoreOptions {
 
 func (o *Options) openSnapshot(ctx context.Context) (*objectarchive.Snapshot, error) {
 	selector := objectarchive.Selector{Cluster: o.Cluster, Name: o.LogName, ID: o.ArchiveLogID}
+	if o.source != nil {
+		selector = objectarchive.Selector{Cluster: o.source.cluster, ID: o.source.log}
+	}
 	return objectarchive.OpenSnapshot(ctx, o.ArchiveURL, o.getStoreOptions(), selector)
 }
 
-// openOffline opens the archived WAL. If that does not reach back to start, which is where a recovery
-// begins or nil, or if its end cannot be read, it opens the newest earlier part that can serve the recovery.
-func (o *Options) openOffline(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error) {
-	snapshot, err := o.openSnapshot(ctx)
+// openGeneration opens the WAL that snapshot has from the start-over at the offset generation to the next.
+// If its end cannot be read, the view ends with the last range that can.
+func (o *Options) openGeneration(ctx context.Context, snapshot *objectarchive.Snapshot, generation client.Offset) (*logview.View, error) {
+	log := offlineLog{snapshot, semaphore.NewWeighted(objectarchive.BudgetBytes), snapshot.First, snapshot.Last.End.Offset}
+	limit, failure := log.end, logview.ErrEmptyLog
+	if generation >= snapshot.Branch.TrimOffset {
+		a, err := logview.OpenViewOf(ctx, log, o.Source)
+		if failure = err; !hasNoUsableEnd(err) || errors.Is(err, objectarchive.ErrNoKey) || !snapshot.HasSegment() {
+			return a, err
+		}
+	} else if generations, err := snapshot.ListGenerations(ctx); err != nil {
+		return nil, err
+	} else {
+		limit = min(limit, generations[slices.IndexFunc(generations, func(next client.Offset) bool { return next > generation })])
+	}
+	ranges, _, err := snapshot.ListRanges(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return o.openOfflineIn(ctx, snapshot, start)
-}
-
-func (o *Options) openOfflineIn(
-	ctx context.Context, snapshot *objectarchive.Snapshot, start *datadir.RecoveryStart,
-) (*logview.View, error) {
-	log := offlineLog{snapshot, semaphore.NewWeighted(objectarchive.BudgetBytes), snapshot.First, snapshot.Last.End.Offset}
-	a, err := logview.OpenViewOf(ctx, log, o.Source)
-	if err == nil && (reachesBackTo(a, start) || snapshot.Branch.TrimOffset == 0) || err != nil && !hasNoUsableEnd(err) {
-		return a, err
+	ranges = slices.DeleteFunc(slices.Clone(ranges), func(run ids.Range) bool { return run.End.Offset <= generation || run.First.Offset >= limit })
+	for _, run := range slices.Backward(ranges) {
+		log.first, log.end = max(ranges[0].First.Offset, generation), min(run.End.Offset, limit)
+		a, err := logview.OpenViewOf(ctx, log, o.Source)
+		if err == nil {
+			a.IsCutOff = true
+		}
+		if !hasNoUsableEnd(err) || errors.Is(err, objectarchive.ErrNoKey) {
+			return a, err
+		}
 	}
-	earlier, earlierErr := log.openEarlierPart(ctx, o.Source, start)
-	if earlier == nil && earlierErr == nil {
-		return a, err
-	}
-	return earlier, earlierErr
+	return nil, failure
 }
 
 func hasNoUsableEnd(err error) bool {
 	return errors.Is(err, logview.ErrEmptyLog) || errors.Is(err, logview.ErrNoWholeSection) || logview.FindGapEnd(err) != 0
-}
-
-func reachesBackTo(a *logview.View, start *datadir.RecoveryStart) bool {
-	return start == nil || start.SystemID == a.SystemID && a.First.Compare(start.Position) <= 0
-}
-
-// openEarlierPart returns nil if no part reaches back to start. A part never spans a
-// start-over, after which the WAL may be of another database, or repeat positions.
-func (l offlineLog) openEarlierPart(ctx context.Context, source logview.Source, start *datadir.RecoveryStart) (*logview.View, error) {
-	ranges, _, err := l.snapshot.ListRanges(ctx)
-	startOvers, trimErr := l.snapshot.ListTrimOffsets(ctx)
-	if err = errors.Join(err, trimErr); err != nil {
-		return nil, err
-	}
-	limit := l.end
-	for _, startOver := range append(startOvers, 0) {
-		var runs [][2]client.Offset
-		for _, run := range ranges {
-			if first, end := max(run.First.Offset, startOver), min(run.End.Offset, limit); first < end {
-				runs = append(runs, [2]client.Offset{first, end})
-			}
-		}
-		for _, run := range slices.Backward(runs) {
-			l.first, l.end = runs[0][0], run[1]
-			a, err := logview.OpenViewOf(ctx, l, source)
-			if hasNoUsableEnd(err) {
-				continue
-			} else if err != nil {
-				return nil, err
-			} else if a.IsCutOff = true; reachesBackTo(a, start) {
-				return a, nil
-			}
-			break
-		}
-		limit = startOver
-	}
-	return nil, nil
 }
 
 // checkArchiveEnd refuses a segment that an archive has not in full, unless its end may count as the log's.

@@ -21,11 +21,7 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
-const (
-	// resumeName is the file with which a failed recovery can be continued. It describes the backup and the target.
-	resumeName      = "epochlog_incomplete_restore"
-	timestampLayout = "2006-01-02 15:04:05.999999-07"
-)
+const timestampLayout = "2006-01-02 15:04:05.999999-07"
 
 // ErrNotRestored marks a failure of RecoverBackup that left nothing in its directories.
 var ErrNotRestored = errors.New("nothing was restored")
@@ -42,6 +38,8 @@ type RecoveryOptions struct {
 	// RestoreCommand is the command line of restore-wal for the same WAL, without FILE and PATH.
 	RestoreCommand []string
 	Target         backup.Target
+	// targetSettings is the result of resolveTarget.
+	targetSettings []string
 	// IsStandby leaves a standby that has not started, instead of replaying the log. PrimaryConnInfo, if set, is where it streams from.
 	IsStandby       bool
 	PrimaryConnInfo string
@@ -76,21 +74,6 @@ func (o *RecoveryOptions) hasTarget() bool {
 	return !o.Target.Time.IsZero() || o.Target.Name != "" || o.Target.LSN != 0
 }
 
-func (o *RecoveryOptions) listTargetSettings() (settings []string) {
-	switch {
-	case !o.Target.Time.IsZero():
-		settings = append(settings, targetTimeName+"="+o.Target.Time.UTC().Format(timestampLayout))
-	case o.Target.Name != "":
-		settings = append(settings, "recovery_target_name="+o.Target.Name)
-	case o.Target.LSN != 0:
-		settings = append(settings, "recovery_target_lsn="+o.Target.LSN.String())
-	}
-	if o.Target.Timeline != 0 {
-		settings = append(settings, fmt.Sprint(targetTimelineName, "=", o.Target.Timeline))
-	}
-	return settings
-}
-
 // RecoverBackup copies a base backup, replays the log in the copy, and leaves it shut down and without any recovery
 // setting. After a failure of the replay, a call with the same backup and target continues it. logClient is nil for an archive.
 func RecoverBackup(ctx context.Context, logClient *client.Client, options RecoveryOptions) (Recovery, error) {
@@ -104,7 +87,7 @@ func RecoverBackup(ctx context.Context, logClient *client.Client, options Recove
 		return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
 	}
 	resumePath := filepath.Join(output.directory, resumeName)
-	if previous, err := os.ReadFile(resumePath); err == nil && string(previous) == description {
+	if options.loadResumeFile(description) {
 		if err := output.checkResumable(); err != nil {
 			return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
 		}
@@ -127,12 +110,12 @@ func RecoverBackup(ctx context.Context, logClient *client.Client, options Recove
 			return Recovery{}, errors.Join(err, saveErr)
 		}
 		return Recovery{}, errors.Join(fmt.Errorf("%w\n%s is not usable: correct the cause and repeat this command to continue, or delete that directory", err, output.directory),
-			os.WriteFile(resumePath, []byte(description), 0o600))
+			options.writeResumeFile(description))
 	}
 	return recovery, nil
 }
 
-// checkRequest returns the content of the file resumeName.
+// checkRequest returns the result of formatRequest.
 func (o *RecoveryOptions) checkRequest() (string, error) {
 	if os.Geteuid() == 0 {
 		return "", errors.New("PostgreSQL does not run as root; run this command as the user that will run the database")
@@ -149,12 +132,12 @@ func (o *RecoveryOptions) checkRequest() (string, error) {
 			return "", fmt.Errorf("--setting %q must have the form NAME=VALUE, and not be a parameter of the recovery itself", setting)
 		}
 	}
-	return fmt.Sprintf("version 1\nbackup %s\ntarget %q\n", backupID, o.listTargetSettings()), nil
+	return o.formatRequest(backupID), nil
 }
 
 func (o *RecoveryOptions) identifyBackup() (string, error) {
 	if o.stored != nil {
-		return o.stored.backup.ID, nil
+		return o.stored.ID, nil
 	}
 	listed, err := basebackup.ReadManifest(o.BackupDirectory)
 	if err != nil {
@@ -165,7 +148,7 @@ func (o *RecoveryOptions) identifyBackup() (string, error) {
 
 func (o *RecoveryOptions) copyBackup(ctx context.Context, output extractor) (*basebackup.Backup, error) {
 	if o.stored != nil {
-		o.Report("Fetching backup %s to %s.", o.stored.backup.ID, output.directory)
+		o.Report("Fetching backup %s to %s.", o.stored.ID, output.directory)
 		return output.extractStoredBackup(ctx, o.stored)
 	}
 	o.Report("Copying %s to %s.", o.BackupDirectory, output.directory)
@@ -205,11 +188,17 @@ func (o *RecoveryOptions) prepareCopy(ctx context.Context, logClient *client.Cli
 	}
 	b, err := o.copyBackup(ctx, output)
 	var a *logview.View
+	if err == nil && o.source != nil {
+		err = o.source.write(output.directory)
+	}
 	if err == nil {
 		a, err = openDatabaseArchive(ctx, logClient, &o.Options)
 	}
 	if err == nil {
 		err = o.checkOrigin(ctx, a, b)
+	}
+	if err == nil {
+		o.targetSettings, err = o.resolveTarget(ctx, a, b)
 	}
 	if err == nil {
 		err = o.ensureKeptWAL(ctx, a)
@@ -305,7 +294,7 @@ func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Clien
 	if err != nil {
 		return Recovery{}, err
 	}
-	targets := o.listTargetSettings()
+	targets := o.targetSettings
 	settings := slices.Concat(o.Settings, targets, []string{"restore_command=" + o.formatRestoreCommand()})
 	server := postmaster{binaryDirectory, o.DataDirectory, settings, o.Report, a.SegmentBytes}
 	o.Report("Replaying the log, which ends at %s.", a.Last.GetEnd())

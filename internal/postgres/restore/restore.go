@@ -39,6 +39,8 @@ type Options struct {
 	LogName string
 	// ArchiveLogID, unless it is 0, selects the log in the archive.
 	ArchiveLogID ids.LogID
+	// source is nil until the WAL in the archive is chosen.
+	source *archiveSource
 	// StartReadAhead, if set, starts a process that calls ServeReadAhead with
 	// listener and the arguments of Restore. It must not wait for that process.
 	StartReadAhead func(listener *os.File) error
@@ -59,7 +61,7 @@ func Restore(ctx context.Context, logClient *client.Client, options Options, nam
 	if err := updateStandbyMarker(options.DataDirectory); err != nil {
 		return err
 	}
-	if !parsed.IsSegment {
+	if options.loadSource(); !parsed.IsSegment {
 		newSegment, isEnding := findNewSegment(options.DataDirectory, parsed.Timeline)
 		if isEnding {
 			if err = checkPromotion(ctx, logClient, options, parsed.Timeline, newSegment); err == nil {
@@ -67,6 +69,9 @@ func Restore(ctx context.Context, logClient *client.Client, options Options, nam
 			}
 			for _, name := range []string{standbyMarkerName, failureRecordName, requiredEndName, recoveryEndName, keptWALCheckName} {
 				_ = os.Remove(filepath.Join(options.DataDirectory, datadir.WALDirectory, name)) // No later start would use it.
+			}
+			if err == nil {
+				_ = os.Remove(getSourcePath(options.DataDirectory)) // It applies only to a recovery.
 			}
 		}
 		// The first timeline has no history. A server that has removed its signal file must not fail for a file that it has.

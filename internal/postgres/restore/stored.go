@@ -52,24 +52,20 @@ func OpenBackups(
 	if err != nil {
 		return nil, fmt.Errorf("open the archive at %s: %w", url, err)
 	}
-	openWAL := func(ctx context.Context, _ *datadir.RecoveryStart) (*logview.View, error) {
+	repository := NewArchivedBackups(snapshot, Options{Source: logview.Source{Timeout: options.Timeout}})
+	repository.OpenClusterWAL = func(ctx context.Context) (*logview.View, error) {
 		return logview.OpenView(ctx, logClient, options.Source)
 	}
-	archived := options
-	archived.ArchiveURL, archived.Cluster, archived.ArchiveLogID = url, configuration.Cluster, configuration.Log
-	archived.LogName, archived.Node, archived.Site = "", "", ""
-	return &backup.Repository{
-		Snapshot: snapshot, OpenWAL: openWAL, HasCluster: true, OpenArchivedWAL: archived.openOffline,
-		RecoveryWindow: configuration.GetRecoveryWindow(), KeyID: configuration.Policy.Archive.KeyID,
-	}, nil
+	repository.RecoveryWindow, repository.KeyID = configuration.GetRecoveryWindow(), configuration.Policy.Archive.KeyID
+	return repository, nil
 }
 
 // NewArchivedBackups judges every backup by the WAL of snapshot, so that no upload in between passes for the end of a gap.
 func NewArchivedBackups(snapshot *objectarchive.Snapshot, options Options) *backup.Repository {
-	openWAL := func(ctx context.Context, start *datadir.RecoveryStart) (*logview.View, error) {
-		return options.openOfflineIn(ctx, snapshot, start)
+	openGeneration := func(ctx context.Context, generation client.Offset) (*logview.View, error) {
+		return options.openGeneration(ctx, snapshot, generation)
 	}
-	return &backup.Repository{Snapshot: snapshot, OpenWAL: openWAL}
+	return &backup.Repository{Snapshot: snapshot, OpenGeneration: openGeneration}
 }
 
 // Fetch says how a backup is read from the archive.
@@ -77,21 +73,30 @@ type Fetch struct {
 	Repository *backup.Repository
 	JobCount   int
 	Progress   backup.Progress
+	// IsNamed is true if the operator has chosen the backup.
+	IsNamed bool
 }
 
 type storedBackup struct {
 	Fetch
-	backup *backup.Backup
+	backup.Choice
+}
+
+// setBackup makes the recovery fetch the backup of choice, and read the WAL by which that was chosen.
+func (o *RecoveryOptions) setBackup(fetch Fetch, choice backup.Choice) {
+	if o.stored = (&storedBackup{fetch, choice}); o.ArchiveURL != "" {
+		o.source = o.newSource(fetch.Repository.Snapshot, choice.Generation)
+	}
 }
 
 // PlanRecovery returns the backup that RecoverStoredBackup would try first, and the directory of each of its tablespaces.
-func PlanRecovery(ctx context.Context, candidates []*backup.Backup, options RecoveryOptions) (*backup.Backup, map[string]string, error) {
+func PlanRecovery(ctx context.Context, candidates []*backup.Backup, options RecoveryOptions) (backup.Choice, map[string]string, error) {
 	if options.ArchiveURL != "" && !options.AllowStale && !options.hasTarget() {
-		return nil, nil, fmt.Errorf("%w: %w", ErrNotRestored, errArchiveEnd)
+		return backup.Choice{}, nil, fmt.Errorf("%w: %w", ErrNotRestored, errArchiveEnd)
 	}
 	chosen, err := backup.Choose(ctx, candidates, options.Target)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrNotRestored, err)
+		return backup.Choice{}, nil, fmt.Errorf("%w: %w", ErrNotRestored, err)
 	}
 	directories := map[string]string{}
 	for oid := range chosen.Tablespaces {
@@ -99,7 +104,7 @@ func PlanRecovery(ctx context.Context, candidates []*backup.Backup, options Reco
 	}
 	for oid, directory := range options.Tablespaces {
 		if directories[oid] == "" {
-			return nil, nil, fmt.Errorf("%w: backup %s has no tablespace with the OID %s", ErrNotRestored, chosen.ID, oid)
+			return backup.Choice{}, nil, fmt.Errorf("%w: backup %s has no tablespace with the OID %s", ErrNotRestored, chosen.ID, oid)
 		}
 		directories[oid] = datadir.ResolvePath(directory)
 	}
@@ -110,12 +115,20 @@ func PlanRecovery(ctx context.Context, candidates []*backup.Backup, options Reco
 func RecoverStoredBackup(
 	ctx context.Context, logClient *client.Client, fetch Fetch, candidates []*backup.Backup, options RecoveryOptions,
 ) (Recovery, error) {
-	for {
-		chosen, _, err := PlanRecovery(ctx, candidates, options)
+	if id := findResumedBackupID(options.DataDirectory); id != "" && (!fetch.IsNamed || candidates[0].ID == id) {
+		// The directory has the backup's files, its source and its target, whatever has become of the backups since.
+		options.stored = &storedBackup{fetch, backup.Choice{Backup: &backup.Backup{Descriptor: backup.Descriptor{ID: id}}}}
+		recovery, err := RecoverBackup(ctx, logClient, options)
+		recovery.Backup = id
+		return recovery, err
+	}
+	for planned := options; ; {
+		chosen, _, err := PlanRecovery(ctx, candidates, planned)
 		if err != nil {
 			return Recovery{}, err
 		}
-		options.stored = &storedBackup{fetch, chosen}
+		planned.Target = chosen.Target // Another backup must end at the same point.
+		options.setBackup(fetch, chosen)
 		recovery, err := RecoverBackup(ctx, logClient, options)
 		if recovery.Backup = chosen.ID; !backup.IsDamage(err) {
 			return recovery, err
@@ -145,7 +158,8 @@ func RunDrill(
 	if !b.Reach.IsLogEnd {
 		options.Target = backup.Target{LSN: b.EndLSN, Timeline: b.Timeline}
 	}
-	options.stored, options.isDrill, options.Settings = &storedBackup{fetch, b}, true, slices.Concat(drillSettings, options.Settings)
+	options.setBackup(fetch, backup.Choice{Backup: b, Target: options.Target, Generation: b.Reach.Generation})
+	options.isDrill, options.Settings = true, slices.Concat(drillSettings, options.Settings)
 	recovery, err := RecoverBackup(ctx, logClient, options)
 	recovery.Backup, recovery.Directory = b.ID, ""
 	return recovery, err
@@ -162,7 +176,7 @@ func (e extractor) extractStoredBackup(ctx context.Context, stored *storedBackup
 		}
 		return os.MkdirAll(filepath.Join(e.directory, name), 0o700)
 	}
-	err := stored.Repository.ReadExtents(ctx, stored.backup, stored.JobCount, stored.Progress, func(extent backup.Extent) error {
+	err := stored.Repository.ReadExtents(ctx, stored.Backup, stored.JobCount, stored.Progress, func(extent backup.Extent) error {
 		if slices.Contains(omittedNames, extent.Name) {
 			return nil
 		} else if extent.IsDirectory {
@@ -175,7 +189,7 @@ func (e extractor) extractStoredBackup(ctx context.Context, stored *storedBackup
 	if err != nil {
 		return nil, err
 	}
-	b, err := stored.backup.GetBaseBackup()
+	b, err := stored.GetBaseBackup()
 	if err != nil {
 		return nil, err
 	}

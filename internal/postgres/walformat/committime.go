@@ -2,22 +2,43 @@ package walformat
 
 import (
 	"encoding/binary"
+	"iter"
 	"time"
 )
 
+// Transaction is a record that commits, aborts or prepares a transaction.
+type Transaction struct {
+	LSN                LSN
+	Time               time.Time
+	IsAbort, IsPrepare bool
+}
+
+// ListTransactions returns those in wal, which starts at begin. It omits one if wal ends before its time.
+func (f Format) ListTransactions(begin LSN, wal []byte) iter.Seq[Transaction] {
+	return func(yield func(Transaction) bool) {
+		for record := range f.ListRecords(begin, wal) {
+			found, timeIndex := Transaction{LSN: record.LSN}, 0
+			switch record.RecordType {
+			case typeCommit, typeCommitWithInfo, typeCommitPrepared:
+			case typeAbort, typeAbortWithInfo, typeAbortPrepared:
+				found.IsAbort = true
+			case typePrepare:
+				found.IsPrepare, timeIndex = true, 16
+			default:
+				continue
+			}
+			if found.Time = f.parseTime(begin, wal, record, timeIndex); !found.Time.IsZero() && !yield(found) {
+				return
+			}
+		}
+	}
+}
+
 // FindLatestCommit returns the latest time at which a transaction in wal, which starts at begin, was committed or prepared.
 func (f Format) FindLatestCommit(begin LSN, wal []byte) (latest time.Time) {
-	for record := range f.ListRecords(begin, wal) {
-		var timeIndex int
-		switch record.RecordType {
-		case typeCommit, typeCommitWithInfo, typeCommitPrepared:
-		case typePrepare:
-			timeIndex = 16
-		default:
-			continue
-		}
-		if found := f.parseTime(begin, wal, record, timeIndex); found.After(latest) {
-			latest = found
+	for transaction := range f.ListTransactions(begin, wal) {
+		if !transaction.IsAbort && transaction.Time.After(latest) {
+			latest = transaction.Time
 		}
 	}
 	return latest
@@ -25,10 +46,9 @@ func (f Format) FindLatestCommit(begin LSN, wal []byte) (latest time.Time) {
 
 // FindLastTransactionEnd returns the time in the last record in wal, which starts at begin, that commits or aborts a transaction.
 func (f Format) FindLastTransactionEnd(begin LSN, wal []byte) (last time.Time) {
-	for record := range f.ListRecords(begin, wal) {
-		switch record.RecordType {
-		case typeCommit, typeCommitWithInfo, typeCommitPrepared, typeAbort, typeAbortWithInfo, typeAbortPrepared:
-			last = f.parseTime(begin, wal, record, 0)
+	for transaction := range f.ListTransactions(begin, wal) {
+		if !transaction.IsPrepare {
+			last = transaction.Time
 		}
 	}
 	return last

@@ -28,6 +28,8 @@ const (
 	GateAppliedOffsets
 	// GateSavedPosition makes the witnesses record the saved position of a log with consumers.
 	GateSavedPosition
+	// GateBackupDescriptorCopy: a backup has a second descriptor. It is stored at every version, since 0.4.0 ignores that key.
+	GateBackupDescriptorCopy
 )
 
 // Definition is a row of Gates.
@@ -40,7 +42,8 @@ type Definition struct {
 
 // Gates is the only table of gates.
 var Gates = [...]Definition{
-	GateImplicitGrants: {Since: 2},
+	GateBackupDescriptorCopy: {Since: 2, Additions: []string{"postgres/backup.descriptorCopyName"}},
+	GateImplicitGrants:       {Since: 2},
 
 	GateRehearsalAck:           {Since: rehearsalVersion},
 	GateRehearsalConfiguration: {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalConfiguration.rehearsal_epoch"}},

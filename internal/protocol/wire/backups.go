@@ -19,7 +19,7 @@ type BackupStatus struct {
 	// OldestAt and NewestAt are when the first and the last backup finished that reach the end of the WAL. They are zero if none does.
 	OldestAt time.Time `json:"oldest_at,omitzero"`
 	NewestAt time.Time `json:"newest_at,omitzero"`
-	// IsNewestInherited is true if the last one belongs to a cluster from which this one was restored.
+	// IsNewestInherited is true if the last one, or the last before the recovery window, belongs to a cluster from which this one was restored.
 	IsNewestInherited bool `json:"newest_inherited,omitempty"`
 	// HasBreak is true if a backup before OldestAt is damaged, lacks WAL, or is followed by a gap.
 	HasBreak bool `json:"has_break,omitempty"`

@@ -52,6 +52,12 @@ func CreateObject(ctx context.Context, store Store, key string, content []byte) 
 	return createObject(ctx, store, key, content)
 }
 
+// ReadObject is Store.Read from the start of an object, with the rule for a segment: one that the store refuses
+// while it serves others is ErrDamaged.
+func (s *Snapshot) ReadObject(ctx context.Context, key string, buffer []byte) (int, error) {
+	return s.archive.diagnoseRead(ctx, key, 0, buffer)
+}
+
 // ListEntries iterates over all keys under directory, in order.
 func ListEntries(ctx context.Context, store Store, directory string) iter.Seq2[Entry, error] {
 	return listEntries(ctx, store, directory, "")

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -45,10 +46,10 @@ func (n branchName) getKey(l *Log) string {
 	return fmt.Sprintf("%s/branches/%016x-%016x-%s.json", l.getDirectory(), math.MaxUint64-uint64(n.lastTerm), math.MaxUint64-uint64(n.trimOffset), n.kind)
 }
 
-// listBranches returns the newest branch first.
-func (l *Log) listBranches(ctx context.Context) iter.Seq2[branchName, error] {
+// listBranches returns those that cluster has stored, the newest first.
+func (l *Log) listBranches(ctx context.Context, cluster ids.ClusterID) iter.Seq2[branchName, error] {
 	return func(yield func(branchName, error) bool) {
-		directory := l.getDirectory() + "/branches"
+		directory := getLogDirectory(cluster, l.archive.Log) + "/branches"
 		for entry, err := range listEntries(ctx, l.archive.store, directory, "") {
 			if err != nil {
 				yield(branchName{}, err)
@@ -67,22 +68,29 @@ func (l *Log) listBranches(ctx context.Context) iter.Seq2[branchName, error] {
 
 // findNewestBranch returns the zero value if there is none.
 func (l *Log) findNewestBranch(ctx context.Context) (branchName, error) {
-	for name, err := range l.listBranches(ctx) {
+	for name, err := range l.listBranches(ctx, l.archive.Cluster) {
 		return name, err
 	}
 	return branchName{}, nil
 }
 
-// ListTrimOffsets returns each positive TrimOffset that the log has had, in descending order.
-func (l *Log) ListTrimOffsets(ctx context.Context) (offsets []ids.Offset, err error) {
-	for name, err := range l.listBranches(ctx) {
-		if err != nil {
-			return nil, err
-		} else if name.trimOffset > 0 && (len(offsets) == 0 || name.trimOffset < offsets[len(offsets)-1]) {
-			offsets = append(offsets, name.trimOffset)
+// ListGenerations returns 0 and each TrimOffset that the log has had, also in its ancestors, in ascending order.
+// The log from one to the next is a generation. In a log of WAL, each may be of another database, or repeat positions.
+func (s *Snapshot) ListGenerations(ctx context.Context) ([]ids.Offset, error) {
+	offsets := []ids.Offset{s.Branch.TrimOffset}
+	if s.Branch.TrimOffset == 0 {
+		return offsets, nil
+	}
+	for _, owner := range slices.Backward(s.listOwners()) {
+		for name, err := range s.listBranches(ctx, owner.Cluster) {
+			if err != nil {
+				return nil, err
+			} else if name.trimOffset > 0 && name.trimOffset < offsets[0] && name.trimOffset <= owner.End.Offset {
+				offsets = slices.Insert(offsets, 0, name.trimOffset)
+			}
 		}
 	}
-	return offsets, nil
+	return slices.Insert(offsets, 0, 0), nil
 }
 
 // readNewestBranch returns what the key says if the object is unreadable.

@@ -95,12 +95,15 @@ func TestPurgeWaitsUntilARestoredClusterHasItsOwnCopies(t *testing.T) {
 	require.NoError(t, err)
 	continuation, err := snapshot.Continue(t.Context(), f.task.Now)
 	require.NoError(t, err)
+	require.NoError(t, snapshot.RecordHeir(t.Context(), "child"))
+	f.recordDeletion(store, 6)
+	_, err = PlanPurge(t.Context(), store, "cluster", 7)
+	require.ErrorContains(t, err, "cluster child was restored from cluster, and has yet to copy")
+
 	child := &fixture{t: t, log: openLog(t), task: f.task}
 	child.archive, err = Create(t.Context(), store, Identity{ID: "id", Cluster: "child", Log: 7, Ancestors: continuation.Ancestors})
 	require.NoError(t, err)
 	require.NoError(t, child.log.Append(continuation.Batches))
-	f.recordDeletion(store, 6)
-
 	_, err = PlanPurge(t.Context(), store, "cluster", 7)
 	require.ErrorContains(t, err, "cluster child was restored from cluster, and still needs")
 	child.upload(NewUploader(nil))

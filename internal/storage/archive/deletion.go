@@ -70,6 +70,9 @@ func PlanPurge(ctx context.Context, store Store, cluster ids.ClusterID, log ids.
 			return nil, err
 		}
 	}
+	if err := s.checkHeirsHaveStarted(ctx, candidates); err != nil {
+		return nil, err
+	}
 	purge := &Purge{Snapshot: s}
 	return purge, purge.visitObjects(ctx, func(entry Entry) error {
 		purge.ObjectCount, purge.ByteCount = purge.ObjectCount+1, purge.ByteCount+entry.ByteCount
@@ -101,7 +104,7 @@ func checkIndependence(ctx context.Context, heir, ancestor *Snapshot) error {
 	hasBackups, err := hasObjects(ctx, ancestor.archive.store, getBackupDirectory(ancestor.GetCluster(), ancestor.Entry.Log))
 	if err == nil && hasBackups {
 		return fmt.Errorf("cluster %s was restored from %s, and uses its base backups of that log; delete each that you no longer need "+
-			"with `epochlog postgres backup delete ID --archive URL --archive-cluster %[2]s --archive-log-id %d`",
+			"with `epochlog postgres backup delete ID --archive URL --archive-cluster %[2]s --archive-log-id %d --allow-last`",
 			heir.GetCluster(), ancestor.GetCluster(), ancestor.Entry.Log)
 	}
 	return err

@@ -299,9 +299,34 @@ func (e *UnreadableError) Error() string { return e.Cause.Error() }
 
 func (e *UnreadableError) Unwrap() error { return e.Cause }
 
+// MissingKeyError reports log whose key the reader lacks. It matches ErrNoKey.
+type MissingKeyError struct {
+	// Next ends the consecutive objects that have that key.
+	Next  ids.Offset
+	Cause error
+}
+
+func (e *MissingKeyError) Error() string { return e.Cause.Error() }
+
+func (e *MissingKeyError) Unwrap() error { return e.Cause }
+
+// describeMissingKey lets a reader step over all objects with the key of first at once.
+func (l *Log) describeMissingKey(ctx context.Context, first *Segment, cause error) error {
+	missing := &MissingKeyError{first.End.Offset, cause}
+	for segment, err := range l.listAfter(ctx, first.End) {
+		if err != nil || segment.KeyID != first.KeyID {
+			break
+		}
+		missing.Next = segment.End.Offset
+	}
+	return missing
+}
+
 // handleReadFailure returns the error for a failed read of segment, and tells the uploader if the object is at fault.
 func (l *Log) handleReadFailure(ctx context.Context, segment *Segment, err error) error {
-	if !isUnreadable(err) {
+	if errors.Is(err, ErrNoKey) {
+		return l.describeMissingKey(ctx, segment, err)
+	} else if !isUnreadable(err) {
 		return err
 	}
 	l.archive.forgetIndex(segment)
