@@ -327,6 +327,10 @@ func (r *Reader) buildRequest() *wire.ReadRequest {
 		Since: options.Since, IncludeArchive: options.IncludeArchive, PreviousCluster: r.previousCluster,
 		AllowStale: r.hasStarted || !r.isLinearizable(), AcceptsKeepalives: true,
 	}
+	// A caller that names a node, and no offset that it must have, asks for that node's log.
+	if forcedTerms := r.client.log.GetView().ForcedTerms; len(forcedTerms) > 0 && (options.Node == "" || options.MinOffset != nil) {
+		request.ForcedTerm = forcedTerms[len(forcedTerms)-1]
+	}
 	if r.hasStarted {
 		// The range is fixed, so following it needs no confirmation of the end.
 		request.From, request.Count, request.Follow = &r.next, 0, true

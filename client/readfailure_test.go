@@ -270,3 +270,17 @@ func TestMinOffsetThatNoNodeHasIsLaggingAtTheTimeout(t *testing.T) {
 	}
 	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Follow: true, MinOffset: new(Offset(0)), Timeout: timeout}), ErrLagging)
 }
+
+func TestReadNamesTheLatestOverrideUnlessItAsksForOneNodesLog(t *testing.T) {
+	f := newFakeCluster(t)
+	f.change(func(location *wire.Location) { location.ForcedTerms = []Term{0, location.Term} })
+	c, node := f.newClient(), f.nodes[0].endpoint.Name
+	for _, test := range []struct {
+		options  ReadOptions
+		expected Term
+	}{{ReadOptions{}, f.location.Term}, {ReadOptions{Node: node, MinOffset: new(Offset(1))}, f.location.Term}, {ReadOptions{Node: node}, 0}} {
+		reader := c.NewReader(test.options)
+		require.Equal(t, "ForcedTerm", reader.buildRequest().ForcedTerm, test.expected)
+		reader.Close()
+	}
+}

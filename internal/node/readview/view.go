@@ -75,6 +75,8 @@ func (v *View) CheckRequest(request *wire.ReadRequest) *wire.Error {
 		return v.Refusal
 	case v.Refusal != nil && v.HasLog && v.Saved.Position == 0: // An empty result would pass for an empty log.
 		return wire.NewError(wire.CodeUnavailable, "%s stores log, but knows no saved offset until it has heard from a primary; read from another node", v.Name)
+	case request.ForcedTerm > 0 && (v.Configuration == nil || !v.Configuration.IncludesForcedTerm(request.ForcedTerm)):
+		return wire.NewError(wire.CodeUnavailable, "%s has not learned of the override of term %d, and may have records that it removed", v.Name, request.ForcedTerm)
 	case request.MaxLag > 0 && v.Lag.Staleness == wire.UnknownStaleness:
 		return wire.NewError(wire.CodeLagging, "the lag of %s is unknown, and max_lag is %s", v.Name, request.MaxLag)
 	case request.MaxLag > 0 && v.Lag.Staleness > request.MaxLag:

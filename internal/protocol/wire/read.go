@@ -41,6 +41,9 @@ type ReadRequest struct {
 	// PreviousCluster, if set, is the cluster from which the reader got that record. Another
 	// than this one gives CodeDiverged, unless this one inherited the record from it.
 	PreviousCluster ids.ClusterID `json:"previous_cluster,omitempty"`
+	// ForcedTerm, if positive, is that of the latest override that the reader knows. A node that has not learned of it
+	// may have other records at the same offsets, and gives CodeUnavailable.
+	ForcedTerm ids.Term `json:"forced_term,omitempty"`
 	// AllowStale lets a primary that cannot confirm its term serve the read, as a standby would.
 	AllowStale bool `json:"allow_stale,omitempty"`
 	// AcceptsKeepalives asks for Keepalive frames while the node works on the next message.
