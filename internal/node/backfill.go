@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -176,7 +177,7 @@ func (r *Replica) fetchFrames(
 
 func receiveAnswer(conn *transport.Conn, request *wire.Fetch, expected wire.Type, handle func(body []byte) error) (err error) {
 	for err = wire.WriteMessage(conn, request); err == nil; {
-		frameType, body, readError := conn.Frames.ReadFrame(wire.MaxFrameBytes)
+		frameType, body, readError := readAnswerFrame(conn, request.Read != nil)
 		switch {
 		case readError != nil:
 			return readError
@@ -189,6 +190,22 @@ func receiveAnswer(conn *transport.Conn, request *wire.Fetch, expected wire.Type
 		err = handle(body)
 	}
 	return err
+}
+
+// readAnswerFrame, if reportsProgress, returns a keepalive for each interval in which only a part of a frame has arrived.
+func readAnswerFrame(conn *transport.Conn, reportsProgress bool) (wire.Type, []byte, error) {
+	for reportsProgress {
+		if err := conn.SetReadDeadline(time.Now().Add(wire.ReadHeartbeatInterval)); err != nil {
+			return 0, nil, err
+		}
+		receivedBytes := conn.CountReceivedBytes()
+		if frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return frameType, body, err
+		} else if conn.CountReceivedBytes() > receivedBytes {
+			return wire.TypeKeepalive, nil, nil
+		}
+	}
+	return conn.Frames.ReadFrame(wire.MaxFrameBytes)
 }
 
 // serveHistory answers each Fetch in turn.
