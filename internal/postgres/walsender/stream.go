@@ -142,18 +142,32 @@ func appendHeader(buffer []byte, byteID byte, lsns ...uint64) []byte {
 	return binary.BigEndian.AppendUint64(buffer, uint64(time.Since(postgresEpoch).Microseconds()))
 }
 
-// flushWAL sends the decoded WAL as one message, which the replica writes with one system call.
+// flushWAL sends the decoded WAL as one message, which the replica writes with one system call. A large record
+// takes several that end at page boundaries, since both ends time out on a message that is slow to arrive.
 func (s *stream) flushWAL() error {
 	if len(s.wal) == 0 {
 		return nil
 	}
-	end := uint64(s.decoder.GetNextLSN())
-	s.walEnd = max(s.walEnd, end)
-	s.message = append(appendHeader(s.message[:0], pglogrepl.XLogDataByteID, end-uint64(len(s.wal)), s.walEnd), s.wal...)
-	s.wal = s.wal[:0]
+	end, wal := uint64(s.decoder.GetNextLSN()), s.wal
+	s.walEnd, s.wal = max(s.walEnd, end), s.wal[:0]
 	s.lag.noteSent(mark{end, s.appendTime}, s.walEnd)
-	defer s.sentEnd.Store(end)
-	return s.send(&pgproto3.CopyData{Data: s.message})
+	return s.sendMessages(end-uint64(len(wal)), wal)
+}
+
+func (s *stream) sendMessages(lsn uint64, wal []byte) error {
+	for len(wal) > 0 {
+		length := len(wal)
+		if length > 2*targetMessageBytes {
+			length = 2*targetMessageBytes - int(lsn%targetMessageBytes)
+		}
+		s.message = append(appendHeader(s.message[:0], pglogrepl.XLogDataByteID, lsn, s.walEnd), wal[:length]...)
+		if err := s.send(&pgproto3.CopyData{Data: s.message}); err != nil {
+			return err
+		}
+		lsn, wal = lsn+uint64(length), wal[length:]
+		s.sentEnd.Store(lsn)
+	}
+	return nil
 }
 
 // receiveReplies returns nil when the replica ends the COPY.
