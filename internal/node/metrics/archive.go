@@ -32,7 +32,7 @@ var archiveGauges = newGaugeGroup(nil, []gauge[archiveSample]{
 	{"archive_second_uploader", "1 if another process has lately stored segments before the elected uploader.",
 		func(s archiveSample) float64 { return convertBool(s.HasSecondUploader) }},
 	{"archive_gap_timestamp_seconds", "When the latest gap was recorded, or 0.",
-		func(s archiveSample) float64 { return convertEventTime(s.extent.Gap) }},
+		func(s archiveSample) float64 { return convertGapTime(s.extent.Gap) }},
 	{"archive_fork_timestamp_seconds", "Time of the newest archived log that the latest override gave up, or 0.",
 		func(s archiveSample) float64 { return convertEventTime(s.extent.Fork) }},
 })
@@ -43,8 +43,16 @@ var archiveFaultGauges = newGaugeGroup([]string{"fault"}, []gauge[bool]{
 
 const expiryFault wire.ArchiveFault = "expiry"
 
+// convertGapTime ignores the log before the archive's start.
+func convertGapTime(gap *wire.ArchiveRange) float64 {
+	if gap != nil && gap.First.Position == 0 {
+		return 0
+	}
+	return convertEventTime(gap)
+}
+
 func convertEventTime(event *wire.ArchiveRange) float64 {
-	if event == nil || event.First.Position == 0 {
+	if event == nil {
 		return 0
 	}
 	return float64(event.Time.UnixMilli()) / float64(time.Second/time.Millisecond)

@@ -195,21 +195,21 @@ func (l *findingList) diagnoseObjects(extent *wire.ArchiveExtent, uploadable ids
 // diagnoseInheritance warns until a restored cluster needs no object of its ancestors. extent may be nil.
 func (l *findingList) diagnoseInheritance(status *Status, extent *wire.ArchiveExtent) {
 	ancestors := status.Configuration.Archive.Ancestors
-	if len(ancestors) == 0 || status.primary == nil {
+	if len(ancestors) == 0 {
 		return
 	}
-	lacking := "the log that it inherited"
+	state := "no primary has confirmed that the archive has a copy of its own of the log that it inherited; until one has"
 	if extent != nil && !extent.IsPartial {
 		if len(extent.Inherited) == 0 {
 			return
 		}
-		lacking = formatArchiveRanges(extent.Inherited)
+		state = "the archive has no copy of its own of " + formatArchiveRanges(extent.Inherited) + " yet; until it has"
 	}
 	var clusters []string
 	for _, ancestor := range ancestors {
 		clusters = append(clusters, "of cluster "+string(ancestor.Cluster))
 	}
-	l.add(SeverityWarning, "archive_inherited", "", "the archive has no copy of its own of %s yet; until it has, keep the objects %s", lacking, strings.Join(clusters, " and "))
+	l.add(SeverityWarning, "archive_inherited", "", "%s, keep the objects %s", state, strings.Join(clusters, " and "))
 }
 
 // diagnoseArchiveAccess leaves out a failure that diagnoseUploads reports for the whole cluster.

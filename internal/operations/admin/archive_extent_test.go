@@ -24,6 +24,9 @@ func TestInheritanceFindingNamesEveryAncestor(t *testing.T) {
 	cluster.configuration.Archive.Ancestors = []topology.Ancestor{{Cluster: "first", End: firstPoint}, {Cluster: "second", End: savedPoint}}
 	archive.Extent.Inherited = archive.Extent.Ranges
 	expectContains(t, requireFinding(t, cluster.getStatus().Findings, "archive_inherited").Message, "keep the objects of cluster first and of cluster second")
+
+	cluster.killProcesses("main-1")
+	expectContains(t, requireFinding(t, cluster.getStatus().Findings, "archive_inherited").Message, "no primary has confirmed")
 }
 
 func TestVerifyWithoutAPrimaryExpectsTheEndThatTheNodesKnow(t *testing.T) {
