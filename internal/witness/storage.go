@@ -86,7 +86,10 @@ func openStorage(fileSystem vfs.FS, directory string) (*storage, error) {
 
 // loadReplica returns nil if the directory holds no usable state.
 func (s *storage) loadReplica(logger *slog.Logger, observe transitionObserver) (*replica, error) {
-	data, err := vfs.SalvageFile(s.fileSystem, s.path)
+	data, unreadableOffsets, err := vfs.SalvageBlocks(s.fileSystem, s.path)
+	if err == nil && len(unreadableOffsets) > 0 {
+		err = vfs.CheckReads(s.fileSystem, filepath.Dir(s.path))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -224,4 +226,22 @@ func FuzzFile(f *testing.F) {
 			t.Error("the state changed in a round trip through an image")
 		}
 	})
+}
+
+func TestDiskThatFailsEveryReadKeepsTheFile(t *testing.T) {
+	disk := vfs.NewMemory(1)
+	stored, err := openStorage(disk, filepath.Dir(testFilePath))
+	require.NoError(t, err)
+	require.NoError(t, vfs.WriteFileAtomic(disk, testFilePath, readFixture(t)))
+	disk.SetFault(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationRead {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, err = stored.loadReplica(slog.New(slog.DiscardHandler), nil)
+	require.ErrorIs(t, err, syscall.EIO)
+	disk.SetFault(nil)
+	_, err = vfs.ReadFile(disk, testFilePath)
+	require.NoError(t, err)
 }

@@ -138,7 +138,9 @@ func (s *Store) openLog(id ids.LogID) (*Log, error) {
 	if err = l.recoverSuspended(); errors.Is(err, errReadAgain) {
 		l = s.newLog(id)
 		l.isSecondRecovery = true
-		err = l.recoverSuspended()
+		if err = vfs.CheckReads(s.fs, l.directory); err == nil {
+			err = l.recoverSuspended()
+		}
 	}
 	if err == nil && l.state.Stored != l.state.End { // Only the closed log keeps the replayed pages from being overwritten.
 		err = errors.Join(ErrNoSpace, l.closeFiles())

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -144,6 +145,11 @@ func (s *Store) recoverLogs() (err error) {
 	}
 	if err := s.loadMetadata(); err != nil {
 		return err
+	}
+	if s.isSecondRecovery || errors.Is(s.metadata.loadError, envelope.ErrCorrupt) {
+		if err := vfs.CheckReads(s.fs, s.directory); err != nil {
+			return err
+		}
 	}
 	first := s.newLog(ids.DefaultLog)
 	if err := first.recoverLog(); err != nil {
