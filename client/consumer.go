@@ -9,7 +9,7 @@ import (
 )
 
 // ConsumerSettings says where a new consumer starts, and who owns it. The zero value starts at the first
-// retained record, for the certificate that creates it.
+// retained record, for the certificate that creates it. A reset with only Owner keeps the cursor.
 type ConsumerSettings = wire.ConsumerSettings
 
 // ConsumerStatus is the cursor, lag and hold of a named consumer.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -68,12 +69,14 @@ func (c *Client) callPrimary(ctx context.Context, call consumerCall) (mayBeAppli
 			return false, err
 		}
 	}
+	// A change first obtains a revision, so that a copy which arrives after this call has returned changes nothing.
+	revision := wire.ConsumerRevision{}.String()
 	// After a failure, only a linearizable query shows that the known primary still leads.
-	for search, timeout := session.QueryConnection, consumerTimeoutStep; ; search = session.QueryBounds {
+	for search, timeout := session.QueryConnection, consumerTimeoutStep; ; {
 		if _, searchErr := c.runQuery(ctx, search); searchErr != nil {
 			return mayBeApplied, errors.Join(searchErr, err)
 		}
-		attempt := consumerAttempt{client: c, primary: c.log.GetView().Candidates[0]}
+		attempt := consumerAttempt{client: c, primary: c.log.GetView().Candidates[0], revision: revision}
 		if call.commit != nil {
 			err = attempt.exchangeCommit(ctx, timeout, *call.commit)
 		} else {
@@ -82,7 +85,11 @@ func (c *Client) callPrimary(ctx context.Context, call consumerCall) (mayBeAppli
 		if mayBeApplied = mayBeApplied || attempt.mayBeApplied.Load(); err == nil || attempt.isFinal {
 			return mayBeApplied, err
 		}
-		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+		if attempt.revision != revision {
+			revision = attempt.revision
+			continue
+		}
+		if search = session.QueryBounds; errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
 			timeout += consumerTimeoutStep
 		}
 		if wait.Sleep(ctx, consumerRetryDelay) != nil {
@@ -98,6 +105,8 @@ type consumerAttempt struct {
 	mayBeApplied atomic.Bool
 	// isFinal is true after a refusal that no retry would change.
 	isFinal bool
+	// revision is the value of wire.ConsumerRevisionHeader. A conflict replaces it.
+	revision string
 }
 
 func (a *consumerAttempt) exchangeHTTP(ctx context.Context, timeout time.Duration, method, path string, body []byte, reply any) error {
@@ -114,6 +123,7 @@ func (a *consumerAttempt) exchangeHTTP(ctx context.Context, timeout time.Duratio
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(wire.ConsumerRevisionHeader, a.revision)
 	response, err := shared.getFetchClient(a.primary).Do(request)
 	if err != nil {
 		a.isFinal = isRejection(err)
@@ -150,6 +160,7 @@ func (a *consumerAttempt) convertRefusal(response *http.Response, body []byte) e
 		a.isFinal = response.StatusCode/100 == 4
 		return errors.New(reply.Message)
 	}
+	a.revision = cmp.Or(response.Header.Get(wire.ConsumerRevisionHeader), a.revision)
 	return a.handleRefusal(wire.NewError(code, "%s", reply.Message), code)
 }
 
@@ -157,7 +168,7 @@ func (a *consumerAttempt) convertRefusal(response *http.Response, body []byte) e
 func (a *consumerAttempt) handleRefusal(refusal error, code wire.Code) error {
 	a.isFinal = !slices.Contains([]wire.Code{
 		wire.CodeDeposed, wire.CodeNotPrimary, wire.CodeUnavailable, wire.CodeOverloaded, wire.CodeDiskFull, wire.CodeRemoved,
-		wire.CodeNoReplica, wire.CodeUnknownLog, wire.CodeLogDeleted,
+		wire.CodeNoReplica, wire.CodeUnknownLog, wire.CodeLogDeleted, wire.CodeConflict,
 	}, code)
 	return refusal
 }

@@ -115,8 +115,8 @@ class Client:
                 raise UnknownOutcomeError(reply["message"])
             self._select_next_node(reply.get("primary", {}).get("address"))
 
-    def follow_records(self, after: str | None, on_progress: Callable[[], None] = lambda: None, max_lag: str = "5s") -> Iterator[tuple[str, bytes]]:
-        """Yield (cursor, record) after a cursor, or from offset 0, moving to another node when one fails or lags.
+    def follow_records(self, after: str | None, on_progress: Callable[[], None] = lambda: None, max_lag: str = "5s") -> Iterator[tuple[str, bytes, bool]]:
+        """Yield (cursor, record, is_continued) after a cursor, or from offset 0, moving to another node when one fails or lags.
 
         It calls on_progress after each group of records, and twice a second while there is none.
         """
@@ -141,7 +141,7 @@ class Client:
                                 failure = {"code": "damaged", "message": f"record {line['offset']} does not match its crc32"}
                                 break
                             after = line["cursor"]
-                            yield after, record
+                            yield after, record, line.get("continued", False)
                         else:
                             on_progress()
                         deadline = time.monotonic() + self._timeout_seconds
@@ -188,7 +188,7 @@ class Client:
 def print_records(client: Client, cursor_path: Path | None, count: int) -> None:
     """Print count records. An application would store the cursor in the transaction that applies its record."""
     after = cursor_path.read_text().strip() if cursor_path and cursor_path.exists() else None
-    for cursor, record in islice(client.follow_records(after), count):
+    for cursor, record, _ in islice(client.follow_records(after), count):
         sys.stdout.buffer.write(record + b"\n")
         sys.stdout.buffer.flush()
         if cursor_path:
@@ -209,10 +209,11 @@ def consume_records(client: Client, name: str, count: int) -> None:
             client.call_consumer(name, "commit", {"id": consumer["id"], "cursor": printed})
             committed, committed_at = printed, time.monotonic()
 
-    for cursor, record in islice(client.follow_records(committed, commit_printed), count):
+    for number, (cursor, record, is_continued) in enumerate(islice(client.follow_records(committed, commit_printed), count), 1):
         sys.stdout.buffer.write(record + b"\n")
         sys.stdout.buffer.flush()
-        printed = cursor
+        if not is_continued or number == count:  # After a crash, the next run then starts with a whole append.
+            printed = cursor
     commit_printed(0)
 
 

@@ -74,7 +74,7 @@ resume the consumer.`,
 	flags.Func("after", "start after the record with this `cursor`", func(text string) error { return settings.After.UnmarshalText([]byte(text)) })
 	flags.BoolVar(&settings.AtEnd, "at-end", false, "start after the last saved record")
 	flags.StringVar(&settings.Owner, "owner", "", "`name` of the certificate that runs the consumer (default: yours, or with --reset the present owner)")
-	flags.BoolVar(&settings.Reset, "reset", false, "move an existing consumer, and refuse the commits of a process that still runs it")
+	flags.BoolVar(&settings.Reset, "reset", false, "move an existing consumer, or with only --owner keep its cursor; a process that still runs it can no longer commit")
 	command.MarkFlagsMutuallyExclusive("from", "after", "at-end")
 	return defineConsumerAction(command, func(ctx context.Context, logClient *client.Client, names []string) error {
 		settings.From = getOptionalOffset(command, "from")
@@ -88,6 +88,9 @@ resume the consumer.`,
 		return printReport(command, wire.ConsumerReply{Consumer: status, IsChanged: isChanged}, func(output io.Writer) {
 			if isChanged {
 				fmt.Fprintf(output, "Consumer %s starts at offset %d, and belongs to certificate %s.\n", status.Name, status.NextOffset, status.Owner)
+				if status.State == client.ConsumerHoldDropped {
+					fmt.Fprintln(output, "It has no hold until it commits a cursor inside the history window.")
+				}
 			} else {
 				fmt.Fprintf(output, "Consumer %s already exists, at offset %d, and belongs to certificate %s; --reset changes that.\n",
 					status.Name, status.NextOffset, status.Owner)

@@ -45,7 +45,9 @@ Apply records only up to one without it, so as never to apply half of an append.
 
 With --consumer, the cluster stores the cursor. The read starts after the last commit,
 and commits what it has printed once a second and when it ends. If it is killed, the
-next read repeats the records since the last commit. That needs a primary.`,
+next read repeats the records since the last commit. That needs a primary. It commits
+whole appends only, so with --json, --count goes on to the end of the last append.
+Any other format has no such marks, and prints and commits exactly --count records.`,
 		Example: `  epochlog read --from 100 --count 10
   epochlog read --since 2027-01-08T09:30:00Z
   epochlog read --node east-1 --follow --max-lag 5s
@@ -107,7 +109,7 @@ func runRead(command *cobra.Command, options client.ReadOptions, consumerName st
 		encode = appendJSONRecord
 	}
 	if consumerName == "" {
-		return printRecords(command.Context(), command, logClient.NewReader(options), options, encode, func(client.Cursor) {})
+		return printRecords(command.Context(), command, logClient.NewReader(options), options, &recordPrinter{encode: encode, onPrinted: func(client.Cursor) {}})
 	}
 	ctx, cancel := withOptionalTimeout(command.Context(), options.Timeout)
 	defer cancel()
@@ -116,8 +118,13 @@ func runRead(command *cobra.Command, options client.ReadOptions, consumerName st
 		return err
 	}
 	committer := &cursorCommitter{consumer: consumer}
+	printer := &recordPrinter{encode: encode, onPrinted: committer.recordPrinted}
+	if isJSONRequested(command) {
+		printer.minCount, options.Count = options.Count, 0
+	}
+	printer.maxCount = options.Count
 	readErr, commitErr := committer.runWithCommits(command.Context(), options.Timeout, func(ctx context.Context) error {
-		return printRecords(ctx, command, consumer.NewReader(options), options, encode, committer.recordPrinted)
+		return printRecords(ctx, command, consumer.NewReader(options), options, printer)
 	})
 	for _, err := range []error{readErr, commitErr} {
 		if errors.Is(err, client.ErrDiverged) { // It has one status, whichever call meets it.
@@ -127,14 +134,18 @@ func runRead(command *cobra.Command, options client.ReadOptions, consumerName st
 	return cmp.Or(commitErr, readErr)
 }
 
-type recordEncoder func([]byte, client.Record) ([]byte, error)
+type recordPrinter struct {
+	encode func([]byte, client.Record) ([]byte, error)
+	// onPrinted gets the cursor of the last whole append of each write, or that of record number maxCount.
+	onPrinted func(client.Cursor)
+	// minCount, if positive, ends the output with the append that has that record.
+	minCount, maxCount uint64
+}
 
-// printRecords closes reader. It passes the cursor of the last record of each write to onPrinted.
-func printRecords(ctx context.Context, command *cobra.Command, reader *client.Reader, options client.ReadOptions,
-	encode recordEncoder, onPrinted func(client.Cursor),
-) error {
+// printRecords closes reader.
+func printRecords(ctx context.Context, command *cobra.Command, reader *client.Reader, options client.ReadOptions, printer *recordPrinter) error {
 	defer reader.Close()
-	err := copyRecords(ctx, reader, command.OutOrStdout(), encode, onPrinted)
+	err := printer.copyRecords(ctx, reader, command.OutOrStdout())
 	isPinned := options.Node != "" || options.Site != ""
 	switch {
 	case options.Follow && command.Context().Err() != nil:
@@ -147,28 +158,31 @@ func printRecords(ctx context.Context, command *cobra.Command, reader *client.Re
 	return err
 }
 
-func copyRecords(ctx context.Context, reader *client.Reader, stdout io.Writer, encode recordEncoder, onPrinted func(client.Cursor)) error {
-	var lastEncoded client.Record
-	for output := []byte(nil); ; {
+func (p *recordPrinter) copyRecords(ctx context.Context, reader *client.Reader, stdout io.Writer) error {
+	var lastWhole client.Record
+	for output, count := []byte(nil), uint64(1); ; count++ {
 		record, err := reader.Next(ctx)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if output, err = encode(output, record); err == nil {
-			lastEncoded = record
+		if output, err = p.encode(output, record); err == nil && (!record.IsContinued || count == p.maxCount) {
+			lastWhole = record
 		}
-		if err != nil || reader.Buffered() == 0 || len(output) >= readOutputBytes {
+		isLast := p.minCount > 0 && count >= p.minCount && !record.IsContinued
+		if err != nil || isLast || reader.Buffered() == 0 || len(output) >= readOutputBytes {
 			if _, err := stdout.Write(output); err != nil {
 				return err
 			}
-			if output = output[:0]; lastEncoded.Term != 0 {
-				onPrinted(lastEncoded.GetCursor())
+			if output = output[:0]; lastWhole.Term != 0 {
+				p.onPrinted(lastWhole.GetCursor())
 			}
 		}
 		if err != nil {
 			return fmt.Errorf("offset %d: %w; use --format base64 or --json", record.Offset, err)
+		} else if isLast {
+			return nil
 		}
 	}
 }

@@ -1,8 +1,11 @@
 package httpapi
 
 import (
+	"bufio"
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"net/http"
 	"slices"
 
@@ -45,7 +48,11 @@ func (a *nodeAPI) handleConsumerRequest(operation replication.ConsumerOperation,
 	ctx, cancel := context.WithTimeout(request.Context(), defaultTimeout)
 	defer cancel()
 	result := a.node.RunConsumerRequest(ctx, message)
-	a.recordConsumerChange(request, message, &result)
+	if result.Refusal != nil && result.Refusal.Code == wire.CodeConflict {
+		writer.Header().Set(wire.ConsumerRevisionHeader, result.Revision.String())
+	} else {
+		a.recordConsumerChange(request, message, &result)
+	}
 	switch {
 	case result.Refusal != nil:
 		failure := a.newNodeError(result.Refusal.Code, result.Refusal.Message)
@@ -83,6 +90,12 @@ func (a *nodeAPI) parseConsumerRequest(writer http.ResponseWriter, request *http
 	if err := topology.ValidateName("consumer name", message.Name); err != nil && message.Operation != replication.ConsumerList {
 		parameters.recordError("%v", err)
 	}
+	if text := request.Header.Get(wire.ConsumerRevisionHeader); text != "" {
+		revision, err := wire.ParseConsumerRevision(text)
+		if message.Revision = &revision; err != nil {
+			parameters.recordError("%v", err)
+		}
+	}
 	switch {
 	case parameters.err != nil:
 	case message.Operation == replication.ConsumerCommit:
@@ -100,6 +113,12 @@ func (a *nodeAPI) parseConsumerRequest(writer http.ResponseWriter, request *http
 			return refusal
 		}
 		a.checkCursor(parameters, message.Settings.After)
+	default: // To ignore {"dry_run": true} would delete the consumer. Some clients send an empty body in chunks.
+		body := bufio.NewReader(request.Body)
+		if _, err := body.Peek(1); !errors.Is(err, io.EOF) {
+			request.Body = io.NopCloser(body)
+			return readJSON(writer, request, &struct{}{})
+		}
 	}
 	return parameters.err
 }

@@ -218,6 +218,7 @@ paths:
       x-served-by: [node]
       parameters:
         - $ref: "#/components/parameters/Consumer"
+        - $ref: "#/components/parameters/ConsumerRevision"
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerSettings"}}}
@@ -235,6 +236,7 @@ paths:
       x-role: writer
       x-served-by: [node]
       parameters:
+        - $ref: "#/components/parameters/ConsumerRevision"
         - $ref: "#/components/parameters/Consumer"
       responses:
         "200":
@@ -758,6 +760,13 @@ paths:
 components:
   parameters:
     Consumer: {name: consumer, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}}
+    ConsumerRevision:
+      name: Epochlog-Consumer-Revision
+      in: header
+      schema: {type: string, example: "0:0"}
+      description: |
+        Keeps a late copy of the request from being applied again. Send 0:0 first. After status 409 with
+        the code conflict, repeat the request with the value of this header in that reply.
     ContentDigest:
       name: Content-Digest
       in: header
@@ -841,7 +850,7 @@ components:
         saved_offset: {$ref: "#/components/schemas/Offset"}
     ConsumerSettings:
       type: object
-      description: A consumer starts at the first retained offset, unless one of from, after and at_end is set.
+      description: A consumer starts at the first retained offset, unless one of from, after and at_end is set. A reset with only owner keeps the cursor.
       properties:
         from: {$ref: "#/components/schemas/Offset"}
         after: {$ref: "#/components/schemas/Cursor"}
@@ -962,7 +971,7 @@ components:
           enum: [add_standby, remove_standby, resync_standby, add_witness, remove_witness, set_policy, set_member, trim,
                  request_switchover, pause_failover, set_database, revoke, grant_access, revoke_access,
                  trust_disks, allow_data_loss, trust_offsets, unfence_writers,
-                 set_placement, delete_log, rebalance, drain_node, finalize_upgrade]
+                 set_placement, delete_log, rebalance, drain_node, finalize_upgrade, settle_request]
         request_id: {type: string, description: A unique string. A retry with the same one is applied once.}
         if_epoch: {type: integer, format: int64, description: Refuse the change unless this is the newest epoch.}
         reason: {type: string, description: Kept in the history.}

@@ -41,8 +41,10 @@ type ConsumerRequest struct {
 	IsAdmin     bool
 	// ForeignRefusal, if set, answers a reset or a deletion of a consumer that another certificate owns.
 	ForeignRefusal *wire.Error
-	Settings       wire.ConsumerSettings
-	Commit         wire.ConsumerCommit
+	// Revision, if set, is the condition of a creation, a reset or a deletion.
+	Revision *wire.ConsumerRevision
+	Settings wire.ConsumerSettings
+	Commit   wire.ConsumerCommit
 }
 
 // ConsumerResult answers a ConsumerRequest, unless Refusal is set. List is in no order.
@@ -50,6 +52,8 @@ type ConsumerResult struct {
 	wire.ConsumerReply
 	List    []wire.ConsumerStatus
 	Refusal *wire.Error
+	// Revision is the current one.
+	Revision wire.ConsumerRevision
 }
 
 type consumerState struct {
@@ -57,6 +61,9 @@ type consumerState struct {
 	consumerWaiters []consumerWaiter
 	// isEnablingConsumers is true once a creation has met ErrEnablingConsumers.
 	isEnablingConsumers bool
+	// isRestoringHolds is true while a creation waits for topology.KindRestoreConsumerHolds.
+	isRestoringHolds bool
+	deletions        consumerDeletions
 }
 
 // consumerWaiter is a result that depends on the log before end.
@@ -83,6 +90,9 @@ func (n *Node) SubmitConsumerRequest(now time.Time, request *ConsumerRequest, do
 	waiter := consumerWaiter{previousHold: ids.UnboundedOffset}
 	next, result := p.decideConsumerRequest(now, request, previous, isFound)
 	if result.IsChanged {
+		if next.IsDeleted {
+			p.deletions.add(next.Name, p.getNextEntryPosition())
+		}
 		if p.sequencer.addConsumer(next); isFound {
 			waiter.previousHold = consumers.GetHold(&previous, n.GetConfiguration())
 		}
@@ -94,6 +104,7 @@ func (n *Node) SubmitConsumerRequest(now time.Time, request *ConsumerRequest, do
 			result = ConsumerResult{Refusal: failure}
 		}
 		if pendingCount--; pendingCount == 0 {
+			result.Revision = wire.ConsumerRevision{Term: p.term, Position: n.saved.Position}
 			done(result)
 		}
 	}
@@ -139,17 +150,13 @@ func (p *primary) decideConsumerRequest(now time.Time, request *ConsumerRequest,
 		(request.Operation == ConsumerDelete || request.Settings.Reset):
 		result.Refusal = request.ForeignRefusal
 	case request.Operation == ConsumerDelete:
-		result.IsChanged = isFound
+		if isFound {
+			result.IsChanged, result.Refusal = p.checkRevision(request, &current)
+		}
 		return record.Consumer{Name: request.Name, IsDeleted: true}, result
 	case request.Operation == ConsumerCreate && isFound && !request.Settings.Reset:
 	case request.Operation == ConsumerCreate:
-		next = record.Consumer{
-			Name: request.Name, Owner: cmp.Or(request.Settings.Owner, current.Owner, request.Certificate),
-			ID: uint64(p.sequencer.end.Position) + uint64(len(p.sequencer.open)),
-		}
-		if next.NextOffset, result.Refusal = p.findConsumerStart(now, &request.Settings); !isFound && len(p.sequencer.producers.Consumers.List()) >= consumers.MaxCount {
-			result.Refusal = wire.NewError(wire.CodeTooLarge, "the log has %d consumers, which is the limit; delete one first", consumers.MaxCount)
-		}
+		next, result.Refusal = p.createConsumer(now, request, current, isFound)
 		result.IsChanged = true
 	case !isFound:
 		result.Refusal = wire.NewError(wire.CodeUnknownConsumer, "the log has no consumer %q; create it with `epochlog consumer create %[1]s`", request.Name)
@@ -170,12 +177,33 @@ func (p *primary) decideConsumerRequest(now time.Time, request *ConsumerRequest,
 	return next, result
 }
 
+// createConsumer returns the state of a new consumer, which replaces current if isFound.
+func (p *primary) createConsumer(now time.Time, request *ConsumerRequest, current record.Consumer, isFound bool) (next record.Consumer, refusal *wire.Error) {
+	var replaced *record.Consumer
+	if isFound {
+		replaced = &current
+	} else if len(p.sequencer.producers.Consumers.List()) >= consumers.MaxCount {
+		return next, wire.NewError(wire.CodeTooLarge, "the log has %d consumers, which is the limit; delete one first", consumers.MaxCount)
+	}
+	if _, refusal = p.checkRevision(request, replaced); refusal != nil {
+		return next, refusal
+	}
+	next = record.Consumer{Name: request.Name, Owner: cmp.Or(request.Settings.Owner, current.Owner, request.Certificate), ID: uint64(p.getNextEntryPosition())}
+	next.NextOffset, next.IsHoldDropped, refusal = p.findConsumerStart(now, &request.Settings, replaced)
+	return next, refusal
+}
+
+// getNextEntryPosition returns a position that is not below the saved one, and that precedes the end of the next entry.
+func (p *primary) getNextEntryPosition() ids.Position {
+	return p.sequencer.end.Position + ids.Position(len(p.sequencer.open))
+}
+
 // checkConsumerUse returns why request may not resume or commit for consumer, or nil.
 func (p *primary) checkConsumerUse(request *ConsumerRequest, consumer *record.Consumer) *wire.Error {
 	switch configuration := p.node.GetConfiguration(); {
 	case !request.IsAdmin && request.Certificate != consumer.Owner:
-		return wire.NewError(wire.CodeForbidden, "consumer %s belongs to certificate %s, not to %s; `epochlog consumer create %[1]s --reset --owner %[3]s --from %[4]d` changes that",
-			consumer.Name, consumer.Owner, request.Certificate, consumer.NextOffset)
+		return wire.NewError(wire.CodeForbidden, "consumer %s belongs to certificate %s, not to %s; `epochlog consumer create %[1]s --reset --owner %[3]s` changes that",
+			consumer.Name, consumer.Owner, request.Certificate)
 	case consumers.GetState(consumer, configuration) == wire.ConsumerDiverged:
 		return wire.NewError(wire.CodeDiverged, "the log has diverged since consumer %s last committed: an override may have given up records "+
 			"that it has read, from offset %d on; repair what it has applied, and run `epochlog consumer create %[1]s --reset --from OFFSET`", consumer.Name, consumer.NextOffset)
@@ -200,45 +228,6 @@ func (p *primary) checkSavedCursor(cursor wire.Cursor) *wire.Error {
 		return wire.NewError(wire.CodeDiverged, "the log has no record of term %d at offset %d: a failover with data loss replaced it", cursor.Term, cursor.Offset)
 	}
 	return nil
-}
-
-// findConsumerStart returns the first offset of a new consumer.
-func (p *primary) findConsumerStart(now time.Time, settings *wire.ConsumerSettings) (start ids.Offset, refusal *wire.Error) {
-	node := p.node
-	switch {
-	case settings.AtEnd:
-		start = node.saved.Offset
-	case settings.From != nil:
-		start = *settings.From
-	case settings.After != wire.Cursor{}:
-		start, refusal = settings.After.Offset+1, p.checkSavedCursor(settings.After)
-	case node.getUntrimmedOffset() >= node.log.GetState().First.Offset:
-		start = p.findPolicyFirst(now)
-	default:
-		start = node.getUntrimmedOffset()
-	}
-	switch first := p.findFirstHoldable(now); {
-	case refusal != nil:
-	case start > node.saved.Offset:
-		refusal = wire.NewError(wire.CodeOutOfRange, "offset %d is beyond the saved offset, which is %d", start, node.saved.Offset)
-	case start < first && start >= node.getUntrimmedOffset() && start < node.log.GetState().First.Offset:
-		refusal = wire.NewError(wire.CodeUnavailable, "%s has yet to copy offset %d", node.self.Name, start)
-	case start < first:
-		refusal = wire.NewError(wire.CodeReleased, "the nodes do not keep offset %d any more; a consumer can start at offset %d or later", start, first)
-	}
-	return start, refusal
-}
-
-// findPolicyFirst returns the first offset of the policy's window. No limit that this primary has sent lets a node release that.
-func (p *primary) findPolicyFirst(now time.Time) ids.Offset {
-	node := p.node
-	start := node.log.FindSegmentStart(node.keeper.FindPolicyStart(new(node.describeReplica(now))))
-	return min(node.saved.Offset, max(node.getUntrimmedOffset(), start.Offset, node.GetConfiguration().GetConsumerFloor()))
-}
-
-// findFirstHoldable returns the lowest offset at which a hold can start.
-func (p *primary) findFirstHoldable(now time.Time) ids.Offset {
-	return min(p.findPolicyFirst(now), p.findConsumerHold())
 }
 
 // flushConsumerEntries runs at each tick. Until then the entries wait for the batch of an append, and cost no flush of their own.

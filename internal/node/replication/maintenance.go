@@ -30,6 +30,9 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 	if p.mustEnableConsumers() {
 		return topology.Change{Kind: topology.KindEnableConsumers}, true
 	}
+	if change, found := p.findHoldRestoration(now); found {
+		return change, true
+	}
 	if change, found := p.findArchiveChange(now); found {
 		return change, true
 	}

@@ -98,13 +98,29 @@ func (c *Client) retryRequest(ctx context.Context, request ChangeRequest) (*Outc
 	if request.Kind == topology.KindRemoveWitness {
 		post.removedWitness = request.Name
 	}
+	var hasUnansweredAttempt bool
+	post.onUnanswered = func() { hasUnansweredAttempt = true }
 	err := c.retryPost(ctx, post)
+	if err == nil && outcome.AlreadyDone && hasUnansweredAttempt && post.path == PathChanges {
+		err = c.settleRequest(ctx, post, request.Request)
+	}
 	if request.Kind == topology.KindDeleteLog && WasLogDeleted(err) {
 		return newRepeatedDeletion(request), nil
 	} else if err != nil {
 		return nil, err
 	}
 	return outcome.addLogFlags(c.logName), nil
+}
+
+// settleRequest stores the ID of a change that needed no epoch. Its unanswered attempt may otherwise arrive after an opposite change, and undo that.
+// A refusal means that the ID is stored already, or that the witnesses cannot store it.
+func (c *Client) settleRequest(ctx context.Context, post witnessPost, id ids.RequestID) error {
+	post.body, post.result = ChangeRequest{Change: topology.Change{Kind: topology.KindSettleRequest, Request: id}}, &Outcome{}
+	err := c.retryPost(ctx, post)
+	if failure, found := errors.AsType[*ResponseError](err); err == nil || found && failure.Outcome == "refused" && !hasErrorCode(err, wire.CodeUnavailable) {
+		return nil
+	}
+	return fmt.Errorf("%w: the change is in effect, but an unanswered attempt may yet apply it again: %s", ErrUnknown, err.Error())
 }
 
 // witnessPost is a request that any voting witness can take, and that is safe to repeat.
@@ -116,6 +132,8 @@ type witnessPost struct {
 	removedWitness string
 	// historyCommand shows whether the request was committed.
 	historyCommand string
+	// onUnanswered, if set, is called for each attempt that may yet be committed.
+	onUnanswered func()
 }
 
 func (c *Client) retryPost(ctx context.Context, post witnessPost) error {
@@ -132,7 +150,9 @@ func (c *Client) retryPost(ctx context.Context, post witnessPost) error {
 			continue
 		}
 		// The refusal of a retry does not settle an earlier unanswered attempt.
-		mayBeCommitted = mayBeCommitted || result.isUnknown && !post.isDryRun
+		if mayBeCommitted = mayBeCommitted || result.isUnknown && !post.isDryRun; mayBeCommitted && post.onUnanswered != nil {
+			post.onUnanswered()
+		}
 		if attempt == 0 {
 			deadline = time.Now().Add(submitRetryPeriod)
 		}

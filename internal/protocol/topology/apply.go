@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // Limits on a configuration and on a change. They bound the size of an
@@ -79,6 +80,8 @@ var logRules = map[Kind]rule[Configuration]{
 	KindEnableConsumers:   {OriginPrimary, enableConsumers},
 	KindDropConsumerHolds: {OriginPrimary, dropConsumerHolds},
 
+	KindRestoreConsumerHolds: {OriginPrimary, restoreConsumerHolds},
+
 	KindFinishDrain:   {OriginWitness, finishDrain},
 	KindCancelMove:    {OriginWitness, cancelMove},
 	KindAdoptLogs:     {OriginWitness, keepRecord},
@@ -102,6 +105,7 @@ var viewRules = map[Kind]rule[View]{
 	KindRevokeAccess:  {OriginOperator, revokeAccess},
 	KindTrustDisks:    {OriginOperator, appointBestLog},
 	KindAllowDataLoss: {OriginOperator, appointBestLog},
+	KindSettleRequest: {OriginOperator, settleRequest},
 
 	KindOfferSwitchover: {OriginPrimary, offerSwitchover},
 	KindDropHold:        {OriginPrimary, dropHold},
@@ -188,6 +192,16 @@ func (c *Change) IsClusterWide() bool {
 	default:
 		return c.Kind == KindSetPolicy && c.Key == failureTimeoutKey
 	}
+}
+
+func settleRequest(c *View, change Change) error {
+	if change.Request == "" {
+		return ErrAlreadyDone
+	}
+	if !version.GateSettledRequests.IsOpen(c.GetActiveVersion()) {
+		return Refuse("a %s change needs `epochlog upgrade finalize`", KindSettleRequest)
+	}
+	return nil
 }
 
 func checkTextLengths(change Change) error {

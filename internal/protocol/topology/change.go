@@ -67,6 +67,8 @@ const (
 	KindAllowDataLoss Kind = "allow_data_loss"
 	// KindTrustOffsets clears ReusedOffset: no writer has state from records that were given up.
 	KindTrustOffsets Kind = "trust_offsets"
+	// KindSettleRequest only records its request ID, so that a late copy of a change that was already in effect is refused.
+	KindSettleRequest Kind = "settle_request"
 	// KindFinalizeUpgrade orders every process to raise its minimum cluster version to Version. Nothing waits for those in Skipped.
 	KindFinalizeUpgrade Kind = "finalize_upgrade"
 )
@@ -84,6 +86,8 @@ const (
 	KindEnableConsumers Kind = "enable_consumers"
 	// KindDropConsumerHolds ends the hold of each consumer whose next offset is below Offset.
 	KindDropConsumerHolds Kind = "drop_consumer_holds"
+	// KindRestoreConsumerHolds lowers ConsumerFloor to Offset, from which the policy's window covers the log again.
+	KindRestoreConsumerHolds Kind = "restore_consumer_holds"
 	// KindRejoin makes member Name, which needs a resync, joining.
 	KindRejoin Kind = "rejoin"
 	// KindSetLogKind sets the log's kind to LogKind.

@@ -35,3 +35,11 @@ func dropConsumerHolds(c *Configuration, change Change) error {
 	c.ConsumerFloor = change.Offset
 	return nil
 }
+
+func restoreConsumerHolds(c *Configuration, change Change) error {
+	if change.Offset >= c.ConsumerFloor {
+		return Refuse("the consumers from offset %d on already have their holds", c.ConsumerFloor)
+	}
+	c.ConsumerFloor = change.Offset
+	return nil
+}

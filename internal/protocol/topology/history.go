@@ -176,6 +176,10 @@ func summarizeChange(previous, current *View, change Change) string {
 		return "prepared the log for its first consumer"
 	case KindDropConsumerHolds:
 		return fmt.Sprintf("dropped the holds of the consumers before offset %d", change.Offset)
+	case KindRestoreConsumerHolds:
+		return fmt.Sprintf("restored the holds of the consumers from offset %d on", change.Offset)
+	case KindSettleRequest:
+		return "recorded a repeated request, whose change was already in effect"
 	case KindRejoin:
 		return change.Name + " started to join again"
 	case KindDrainNode:

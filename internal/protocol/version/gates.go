@@ -30,6 +30,10 @@ const (
 	GateSavedPosition
 	// GateBackupDescriptorCopy: a backup has a second descriptor. It is stored at every version, since 0.4.0 ignores that key.
 	GateBackupDescriptorCopy
+	// GateRestoredHolds lets a longer window lower the consumers' floor.
+	GateRestoredHolds
+	// GateSettledRequests stores the ID of a repeated request whose change was already in effect.
+	GateSettledRequests
 )
 
 // Definition is a row of Gates.
@@ -59,6 +63,8 @@ var Gates = [...]Definition{
 		"protocol/topology.ReleaseOffsets.known", "protocol/topology.ReleaseOffsets.trim", "protocol/topology.ReleaseOffsets.consumer_floor",
 		"protocol/topology.Report.applied", "node/replication.Identity.applied",
 	}},
+	GateRestoredHolds:   {Since: 2, Additions: []string{"protocol/topology.KindRestoreConsumerHolds"}},
+	GateSettledRequests: {Since: 2, Additions: []string{"protocol/topology.KindSettleRequest"}},
 	GateSavedPosition: {Since: 2, Additions: []string{
 		"protocol/wire.SavedOffset.position", "witness.savedOffset.position", "witness.logState.recorded_saved_position",
 		"protocol/topology.Evidence.recorded_saved_position",

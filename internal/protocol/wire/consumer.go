@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"fmt"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -48,8 +50,27 @@ type ConsumerSummary struct {
 	Slowest []ConsumerStatus `json:"slowest"`
 }
 
-// ConsumerSettings is the body of a request that creates a consumer. It starts at the first
-// retained offset, unless one of From, After and AtEnd is set.
+// ConsumerRevisionHeader has the ConsumerRevision of an HTTP request, and that of a reply with CodeConflict. Release 0.4.0 ignores it.
+const ConsumerRevisionHeader = "Epochlog-Consumer-Revision"
+
+// ConsumerRevision is a position that was saved in a term. The zero value is outdated, so a request with it only obtains one.
+type ConsumerRevision struct {
+	Term     ids.Term
+	Position ids.Position
+}
+
+func (r ConsumerRevision) String() string { return fmt.Sprintf("%d:%d", r.Term, r.Position) }
+
+// ParseConsumerRevision is the inverse of ConsumerRevision.String.
+func ParseConsumerRevision(text string) (r ConsumerRevision, err error) {
+	if _, err := fmt.Sscanf(text, "%d:%d", &r.Term, &r.Position); err != nil || r.String() != text {
+		return r, fmt.Errorf("header %s is %.64q, expected 0:0 or the value from a reply", ConsumerRevisionHeader, text)
+	}
+	return r, nil
+}
+
+// ConsumerSettings is the body of a request that creates a consumer. Unless one of From, After and AtEnd is set, it starts at the
+// first retained offset, which includes the hold of a consumer that it resets. A reset with only Owner keeps the cursor.
 type ConsumerSettings struct {
 	From  *ids.Offset `json:"from,omitempty"`
 	After Cursor      `json:"after,omitzero"`
