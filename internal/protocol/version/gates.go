@@ -24,6 +24,8 @@ const (
 	GateImplicitGrants
 	// GateCoverage has only fields of reports, which an older build ignores. They are written at any version.
 	GateCoverage
+	// GateReaderOverride is a field of a read, which an older node ignores, and a temporary file. Both are written at any version.
+	GateReaderOverride
 	// GateAppliedOffsets lets an override revert the trims and dropped holds that its appointee has not applied.
 	GateAppliedOffsets
 	// GateSavedPosition makes the witnesses record the saved position of a log with consumers.
@@ -58,6 +60,8 @@ var Gates = [...]Definition{
 		"protocol/wire.NodeStatus.last_plan", "protocol/wire.LastPlan.epoch", "protocol/wire.LastPlan.absent", "protocol/wire.LastPlan.held_offset",
 		"protocol/topology.OutcomeLosesHistory", "protocol/topology.SiteLossPrediction.missing_ranges",
 	}},
+
+	GateReaderOverride: {Since: 2, Additions: []string{"protocol/wire.ReadRequest.forced_term", "storage/vfs.readProbeName"}},
 
 	GateAppliedOffsets: {Since: 2, Additions: []string{
 		"protocol/topology.ReleaseOffsets.known", "protocol/topology.ReleaseOffsets.trim", "protocol/topology.ReleaseOffsets.consumer_floor",
