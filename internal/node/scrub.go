@@ -19,7 +19,7 @@ const (
 	scrubStateInterval = time.Second
 )
 
-// runScrub rereads the logs, one at a time, so that damage is found and repaired while the
+// runScrub rereads the logs, a step of each in turn, so that damage is found and repaired while the
 // other members still have that range.
 func (h *Host) runScrub() {
 	storeStates := func() {
@@ -30,18 +30,17 @@ func (h *Host) runScrub() {
 	defer storeStates()
 	var storedAt time.Time
 	for pause := scrubStepPause; wait.Sleep(h.lifetime, pause) == nil; {
-		due, hasUnstarted := h.selectScrubbedReplica()
+		due, hasUnstarted := selectScrubbedReplica(h.ListReplicas(), time.Now())
 		if pause = scrubStepPause; due != nil {
 			if h.bandwidth.Disk.Acquire(h.lifetime, traffic.ClassScrub, scrubStepBytes) != nil {
 				return
 			}
-			due.runScrubStep(func() error {
-				passComplete, err := due.disk.Log.Scrub(scrubStepBytes)
-				if passComplete {
-					due.nextScrubAt = time.Now().Add(scrubPassPause)
-				}
+			var passComplete bool
+			due.runScrubStep(func() (err error) {
+				passComplete, err = due.disk.Log.Scrub(scrubStepBytes)
 				return err
 			})
+			due.scheduleScrubStep(time.Now(), passComplete)
 		} else if !hasUnstarted {
 			pause = scrubStateInterval // Between passes the state is still stored, because repairs change it too.
 		}
@@ -52,10 +51,9 @@ func (h *Host) runScrub() {
 	}
 }
 
-// selectScrubbedReplica returns the replica whose pass has been due for longest, or nil.
-func (h *Host) selectScrubbedReplica() (due *Replica, hasUnstarted bool) {
-	now := time.Now()
-	for _, r := range h.ListReplicas() {
+// selectScrubbedReplica returns the replica whose step has been due for longest, or nil.
+func selectScrubbedReplica(replicas []*Replica, now time.Time) (due *Replica, hasUnstarted bool) {
+	for _, r := range replicas {
 		switch {
 		case !r.nextScrubAt.IsZero():
 			if now.After(r.nextScrubAt) && (due == nil || r.nextScrubAt.Before(due.nextScrubAt)) {
@@ -71,6 +69,13 @@ func (h *Host) selectScrubbedReplica() (due *Replica, hasUnstarted bool) {
 		}
 	}
 	return due, hasUnstarted
+}
+
+// scheduleScrubStep puts the replica behind all that are due, so that no long or failing pass delays theirs.
+func (r *Replica) scheduleScrubStep(now time.Time, passComplete bool) {
+	if r.nextScrubAt = now; passComplete {
+		r.nextScrubAt = now.Add(scrubPassPause)
+	}
 }
 
 func (r *Replica) isServing() bool {

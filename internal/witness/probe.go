@@ -32,10 +32,11 @@ type hostMonitor struct {
 	// repliedAt is when the monitor began, until the host answers.
 	repliedAt time.Time
 	isRefused bool
-	// boot, disk and isHealthy are those of the reply with replyCount, the highest so far.
+	// boot, disk, isHealthy and isDraining are those of the reply with replyCount, the highest so far.
 	boot       ids.BootID
 	disk       ids.DiskID
 	isHealthy  bool
+	isDraining bool
 	replyCount uint64
 	minVersion version.Cluster
 
@@ -82,15 +83,19 @@ func (c *Core) retargetHosts() {
 // isHostReachable reports whether the node name answers this witness, is healthy, and is not about to stop.
 func (c *Core) isHostReachable(name string) bool {
 	host := c.detector.hosts[name]
+	return c.isHostRunning(host) && !host.isDraining
+}
+
+func (c *Core) isHostRunning(host *hostMonitor) bool {
 	return host != nil && host.isHealthy && !host.isRefused && !c.hasElapsed(host.repliedAt, 3*standbyProbeInterval)
 }
 
-// listReachableHosts returns the processes of the nodes for which isHostReachable is true.
+// listReachableHosts returns the processes of the nodes that answer and are healthy, including those that are draining.
 func (c *Core) listReachableHosts() placement.Hosts {
 	hosts := placement.Hosts{}
 	for name, host := range c.detector.hosts {
-		if c.isHostReachable(name) {
-			hosts[name] = placement.Host{Boot: host.boot, Disk: host.disk}
+		if c.isHostRunning(host) {
+			hosts[name] = placement.Host{Boot: host.boot, Disk: host.disk, IsDraining: host.isDraining}
 		}
 	}
 	return hosts
@@ -238,7 +243,8 @@ func (c *Core) recordHostState(host *hostMonitor, reply *wire.ProbeReply) {
 		host.boot, host.bootCount, host.disk, host.savedAfter = reply.Boot, c.nonceCount, "", 0
 	}
 	if reported := reply.FindReport(ids.DefaultLog); reported != nil {
-		host.disk, host.isHealthy = reported.Report.Process.Disk, reported.Report.Healthy && reported.Report.Confirmed && !reply.IsDraining
+		host.disk, host.isHealthy = reported.Report.Process.Disk, reported.Report.Healthy && reported.Report.Confirmed
+		host.isDraining = reply.IsDraining
 	}
 	host.replyCount, host.repliedAt, host.isRefused = reply.Nonce.Count, c.now, false
 	host.isSaving, host.savedVersion = reply.SavedVersion > host.savedVersion, reply.SavedVersion

@@ -52,6 +52,8 @@ type archivedLog struct {
 	archived map[*batch]bool
 	// destroyed is the saved log that faults have taken from the store.
 	destroyed ids.RangeSet
+	// deleted is the log of the objects that a scenario has deleted, which nobody may know yet.
+	deleted ids.RangeSet
 }
 
 func newArchivedLog() archivedLog {
@@ -140,6 +142,7 @@ func (s *logSimulation) deleteSegments(matches func(archive.Segment) bool) (coun
 		if matches(segment) {
 			_ = s.store.Delete(context.Background(), key) // It fails only for a host.
 			delete(s.objects.segments, key)
+			s.objects.deleted = s.objects.deleted.Union(ids.RangeSet{segment.GetRange()})
 			count++
 		}
 	}

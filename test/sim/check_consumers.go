@@ -9,6 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -88,15 +89,16 @@ func (n *nodeShell) checkConsumerHolds(last *batch) {
 	})
 }
 
-// checkHeldRecordsAreReadable requires that the node does not call a held record released.
+// checkHeldRecordsAreReadable requires that the node calls a held record released only once its loss is recorded.
 func (n *nodeShell) checkHeldRecordsAreReadable() {
 	if !n.isCheckable() || !n.isReadable {
 		return
 	}
 	view := n.core.GetReadView(n.readClock())
 	for _, c := range n.sim.listHoldingConsumers(n.getEpoch()) {
+		_, isLost := retention.GetRecordedLosses(n.core.GetConfiguration()).FindOffset(c.NextOffset)
 		switch {
-		case c.NextOffset >= view.Saved.Offset:
+		case c.NextOffset >= view.Saved.Offset, isLost:
 		case !view.IsStored(c.NextOffset) && view.IsReleased(c.NextOffset):
 			n.sim.fail(checkConsumers, "%s calls offset %d released, which consumer %s holds", n.boot, c.NextOffset, c.Name)
 		case view.IsStored(c.NextOffset) && c.NextOffset < view.FirstOffset:

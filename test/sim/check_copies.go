@@ -29,6 +29,7 @@ func (s *logSimulation) checkDroppedCopy(holder string, dropped ids.RangeSet, de
 			s.fail(checkCopies, "%s gave up the last copy of %+v, which a window of %s covers", holder, last.Start, h)
 		}
 		s.checkEmptiedWindow(holder, gone, h, decidedIn)
+		s.checkFlippedWindow(holder, covered, h, decidedIn)
 		if findMemberAt(newest, h).History != nil && s.hasLostHoldSince(h, decidedIn) {
 			s.ledger.causes.excused = s.ledger.causes.excused.Union(gone)
 		}
@@ -52,6 +53,21 @@ func (s *logSimulation) checkEmptiedWindow(holder string, gone ids.RangeSet, h *
 	deleted := s.selectCovered(s.selectCoveredSince(emptied, h, r.lostDataIn), getPolicyClaim(s.getConfiguration(r.lostDataIn)))
 	if last := s.findRecords(deleted); last != nil {
 		s.fail(checkCopies, "%s deleted the last copy of %+v, which the window of the emptied %s covers", holder, last.Start, h)
+	}
+}
+
+// checkFlippedWindow requires that h reads the log that stays in its own window alone before the others release it. gone is
+// the part of that window whose last intact copy holder has released. The read need not see a bit that flips after the policy's window.
+func (s *logSimulation) checkFlippedWindow(holder string, gone ids.RangeSet, h *host, decidedIn ids.Epoch) {
+	r, member := s.getReplica(h), findMemberAt(s.getNewest(), h)
+	if member.History == nil || member.Retiring || s.hasSmallDisk || s.hasLostHoldSince(h, decidedIn) || !r.isReachableSince(s.now-minReachableAge) {
+		return
+	}
+	for _, flip := range s.getDisk(h).flips {
+		lost := s.findDamagedSegment(flip).Intersect(s.getFlipped(h)).Intersect(gone).Subtract(s.objects.destroyed)
+		if last := s.findRecords(lost); last != nil && flip.wasInPolicyWindow {
+			s.fail(checkCopies, "%s released the last intact copy of %+v before %s had verified its own", holder, last.Start, h)
+		}
 	}
 }
 
@@ -118,7 +134,7 @@ func (s *logSimulation) checkExpiry(n *nodeShell, expired ids.RangeSet, decidedI
 		age := e.configuration.Policy.Archive.Age
 		own := claim{topology.HistoryWindow{Age: age, UntilTrim: age == 0}, e.configuration.ForcedTrimOffset}
 		own.window.Age -= min(max(0, age-1), 2*s.maxClockOffset) // It compares two wall clocks.
-		covered = s.selectCovered(covered, append(listAllClaims(e.configuration), own)...)
+		covered = s.selectCovered(covered, slices.Concat(listAllClaims(e.configuration), s.listConsumerClaims(ids.UnboundedPoint.Position), []claim{own})...)
 	}
 	if last := s.findRecords(s.selectFollowed(covered)); last != nil {
 		s.fail(checkArchive, "%s expired %+v, which a window covers", n.boot, last.Start)
@@ -168,7 +184,7 @@ func (s *logSimulation) inheritClaim(configuration *topology.View, member *topol
 // checkLastCopies runs when a holder that has had is no part of next. It returns the log that no other holder has.
 func (s *logSimulation) checkLastCopies(holder string, had ids.RangeSet, next *topology.View, isLossAllowed bool) ids.RangeSet {
 	gone := s.selectGone(had, next)
-	var covered ids.RangeSet
+	covered := s.selectCovered(gone, s.listConsumerClaims(ids.UnboundedPoint.Position)...)
 	for _, member := range next.Members {
 		if member.State != topology.StateNeedsResync { // That member has lost its claim at a stated limit.
 			covered = covered.Union(s.selectCovered(s.selectFollowed(gone), listClaims(next, &member)...))
@@ -194,14 +210,14 @@ func hasLostOwnWindow(member topology.Member) bool {
 	return member.State == topology.StateNeedsResync && member.History != nil
 }
 
-// checkCopyCount requires that a reachable member leaves the policy's window with sync_standbys + 1
+// checkCopyCount requires that a reachable member leaves the policy's window and the consumers' hold with sync_standbys + 1
 // copies, or one on each reachable member if those are fewer.
 func (s *logSimulation) checkCopyCount(leaving *host, next *topology.View) {
 	if !s.getReplica(leaving).isReachableSince(s.getReplica(leaving).removalRequestedAt.at - minReachableAge) {
 		return
 	}
 	// uncopied[count] is the log that has fewer than count + 1 copies.
-	window := s.selectCovered(s.selectFollowed(s.getCopy(leaving)), getPolicyClaim(next))
+	window := s.selectCovered(s.selectFollowed(s.getCopy(leaving)), s.listCommonClaims(next)...)
 	window = window.Subtract(ids.NewSuffix(ids.Point{Position: s.getReplica(leaving).removalRequestedAt.saved}))
 	s.checkCopySites(leaving, next, window)
 	uncopied, reachableCount := slices.Repeat([]ids.RangeSet{window}, next.Policy.SyncStandbys+1), 0
@@ -240,6 +256,7 @@ func (s *logSimulation) observeDisturbances() {
 			s.getReplica(h).disturbedAt = s.now
 		}
 	}
+	s.checkCoverage()
 	// Once every member has heard of a node's log, no later fault makes it unknown again.
 	members := s.listMemberHosts(s.getNewest())
 	for _, h := range members {

@@ -103,8 +103,8 @@ func (n *nodeShell) limitKnownHolds() {
 // isProtectedSince reports whether a member has been active, with an intact disk, since an epoch.
 func (s *logSimulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
 	if slices.ContainsFunc(s.listEpochsFrom(since), func(e *epoch) bool {
-		// An override of the witnesses is a change of the default log, and forces the next epoch of each other one.
-		isForced := e.configuration.ForcedTerm == ids.Term(e.configuration.Epoch) && s.id != ids.DefaultLog && s.wereWitnessesOverridden()
+		// An override of the witnesses forces the next epoch of each log, and that drops the ledger like any override.
+		isForced := e.configuration.ForcedTerm == ids.Term(e.configuration.Epoch) && s.wereWitnessesOverridden()
 		return !isActive(e.configuration.FindMember(id)) || e.change.Kind.IsOverride() || isForced
 	}) {
 		return false

@@ -49,6 +49,8 @@ type bitFlip struct {
 	value  byte
 	// original is the byte before any flip.
 	original byte
+	// wasInPolicyWindow is true if every member had to keep the bit's segment when it flipped.
+	wasInPolicyWindow bool
 }
 
 func (h *host) newDisk() *disk {

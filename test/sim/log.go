@@ -12,6 +12,8 @@ type logSimulation struct {
 	*simulation
 	id       ids.LogID
 	replicas map[*host]*replica
+	// coverageTickCount counts the calls of checkCoverage.
+	coverageTickCount int
 	// openings holds each nodeShell that has ever run.
 	openings map[opening]*nodeShell
 	writers  []*writer

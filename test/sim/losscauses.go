@@ -75,8 +75,11 @@ func (c *lossCauses) getUnrepaired(r *replica) ids.RangeSet {
 // selectUnexplained returns the part of lost that has no cause.
 func (s *logSimulation) selectUnexplained(lost ids.RangeSet) ids.RangeSet {
 	for _, h := range s.listHosts(kindNode) {
-		// replica.destroyed omits a segment that had no saved batch when its bit flipped.
-		lost = lost.Subtract(s.ledger.causes.getUnrepaired(s.getReplica(h))).Subtract(s.getFlipped(h))
+		lost = lost.Subtract(s.ledger.causes.getUnrepaired(s.getReplica(h)))
+	}
+	// replica.destroyed omits a segment that had no saved batch when its bit flipped. checkFlippedWindow judges the releases of the other copies.
+	for _, h := range s.listMemberHosts(s.getNewest()) {
+		lost = lost.Subtract(s.getFlipped(h))
 	}
 	return lost.Subtract(s.objects.destroyed).Subtract(s.ledger.causes.excused)
 }

@@ -103,7 +103,7 @@ func (a *action) MarshalText() ([]byte, error) { return []byte(a.name), nil }
 func (a *action) UnmarshalText(name []byte) error {
 	for _, known := range slices.Concat(
 		faultActions, archiveFaultActions, operatorActions, windowActions, logActions, logFaultActions, siteFaultActions, siteActions,
-		upgradeActions, fenceActions, laggingSiteActions,
+		upgradeActions, fenceActions, laggingSiteActions, slowCopyActions,
 	) {
 		if known.name == string(name) {
 			*a = known

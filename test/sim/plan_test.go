@@ -53,11 +53,9 @@ func runStoredPlan(t *testing.T, encoded []byte, output tracer) (failure error) 
 
 // openPlanFailures has the failure of each stored plan whose bug is open. A change of timing can hide it.
 var openPlanFailures = map[string]string{
-	"TestRandomFaultsOfSites-48200058.json":         "is still retiring",
 	"TestRandomFaultsWithConsumers-1799613001.json": "the status charges no holder",
 	"TestRandomFaultsWithConsumers-1799613063.json": "lacks offset .* which consumer .* holds",
 	"TestRandomFaultsWithConsumers-48100024.json":   "the status charges no holder",
-	"TestRandomFaultsWithManyLogs-1799613180.json":  "holds log for .* from position 0",
 }
 
 // Each of these plans has failed once.

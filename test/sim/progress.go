@@ -321,6 +321,9 @@ func (s *logSimulation) findUnfinishedHistoryWork() string {
 	if newest.IsDeleted {
 		return ""
 	}
+	if problem := cmp.Or(s.findUnreportedHoldLoss(), s.findFalseCoverageAlarm()); problem != "" {
+		return problem
+	}
 	if problem := s.findUnfinishedConsumerWork(); problem != "" {
 		return problem
 	}

@@ -154,6 +154,8 @@ func (r *replica) recordFlip(flip bitFlip) {
 	}); index >= 0 {
 		flip.original, d.flips = d.flips[index].original, slices.Delete(slices.Clone(d.flips), index, index+1)
 	}
+	damaged := s.findDamagedSegment(flip) // It is nil for a segment without a saved batch.
+	flip.wasInPolicyWindow = damaged == nil || s.selectCovered(damaged, getPolicyClaim(s.getNewest())).GetFirst().Position == damaged.GetFirst().Position
 	if flip.value != flip.original { // A second flip of the same bit restores the byte.
 		d.flips = append(d.flips, flip)
 	}

@@ -44,7 +44,9 @@ type simulation struct {
 	isLoadEnabled bool
 	// skipsQueries stops the linearizable queries, which wake an idle log.
 	skipsQueries bool
-	isHealed     bool
+	// backfillBlockedUntil ends a period in which no member can copy history from another.
+	backfillBlockedUntil time.Duration
+	isHealed             bool
 	// replacesWriterTokens plants an error: each append reaches the primary with the token that it requires.
 	replacesWriterTokens bool
 	// isReplicationSettled is true while only work on history is left after the faults.

@@ -123,11 +123,7 @@ func (s *logSimulation) checkCopySites(leaving *host, next *topology.View, windo
 	if next.Policy.SyncSites <= 1 {
 		return
 	}
-	copies := map[int]ids.RangeSet{}
-	for _, h := range s.listMemberHosts(next) {
-		copies[h.site] = copies[h.site].Union(s.getStoredCopy(s.getDisk(h))).Union(s.getReplica(h).destroyed)
-	}
-	inFewSites := topology.SelectUnderreplicated(window, slices.Collect(maps.Values(copies)), next.Policy.SyncSites)
+	inFewSites := topology.SelectUnderreplicated(window, slices.Collect(maps.Values(s.listSiteCopies(next))), next.Policy.SyncSites)
 	if last := s.findRecords(inFewSites); last != nil {
 		s.fail(checkSites, "%s is reachable, and leaves %+v in fewer than %d sites", leaving, last.Start, next.Policy.SyncSites)
 	}

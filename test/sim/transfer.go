@@ -108,6 +108,10 @@ func (f *fetcher) handleMessage(message any) bool {
 		f.finish(end.err)
 		return true
 	}
+	if s := f.node.sim; s.now < s.backfillBlockedUntil && f.sink.Transfer.Request.Priority == wire.PriorityBackfill {
+		f.finish(errBackfillBlocked)
+		return true
+	}
 	data, err := wire.ParseSegmentData(message.([]byte)[wire.FrameHeaderSize:])
 	if source := f.socket.peer.process.host; err == nil && f.sink.Transfer.Request.Priority == wire.PriorityBackfill {
 		f.node.host.fetchedBytes[source] += len(data.Batches)

@@ -44,6 +44,26 @@ func TestRetiringMemberRepairsUndetectedDamageBeforeItLeaves(t *testing.T) {
 	}
 }
 
+func TestLogLeavesThePolicyWindowOnceTheLongerWindowIsVerified(t *testing.T) {
+	for name, isPrimary := range map[string]bool{"standby": false, "primary": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { disableReads(p); p.policy.History.Bytes = 256 << 10 }, func(c *scenario) {
+				claimant := c.n6
+				if isPrimary {
+					claimant = c.n1
+				}
+				c.setOwnWindow(claimant, "1h")
+				c.saveBytes(16 << 10)
+				c.require(claimant.getNode().first == 0 && c.n4.getNode().first == 0, "the first segment has already left the policy's window")
+				claimant.damageFirstSegment()
+				c.writeHistory(320 << 10)
+				c.waitFor("n4 has released the first segment", func() bool { return c.n4.getNode().first > 0 })
+				c.requireCount("covered log lost its last copy", 0)
+			})
+		})
+	}
+}
+
 func TestDelayedCommitSetProposalDoesNotRemoveTheOnlyIntactCopy(t *testing.T) {
 	runScenario(t, func(p *parameters) { keepHistory(p); disableReads(p) }, func(c *scenario) {
 		applyToEach([]*host{c.n4, c.n5, c.n6}, c.removeStandby)
@@ -259,9 +279,15 @@ func TestFinishedHandoverIsNotRepeatedInALaterTerm(t *testing.T) {
 		}
 		waitForRelease()
 		waitForRelease()
-		c.n5.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskVerify: time.Minute}
+		c.n5.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskVerify: 5 * time.Second}
 		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover})
 		c.waitForNewTerm()
+		c.waitForWrites()
+		for range 30 {
+			c.runFor(100 * time.Millisecond)
+			c.require(c.getPrimaryStatus().HandoverBytes == 0, "n6 keeps %d bytes for a handover", c.getPrimaryStatus().HandoverBytes)
+		}
+		c.n5.getNode().requestDelays = nil
 		waitForRelease()
 	})
 }

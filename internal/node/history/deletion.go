@@ -79,9 +79,14 @@ func (p *Planner) listDeletedLog(c *Cluster) (deleted ids.RangeSet, isKnown bool
 
 // findUnverifiedWindow returns the log of the own window of claimant that it has yet to read, and that is not archived.
 func (p *Planner) findUnverifiedWindow(c *Cluster, claimant *retention.Assignment) ids.RangeSet {
-	unverified := claimant.Has.SelectFrom(claimant.Windows[1]).Intersect(p.findUnverified(c, claimant.Member, p.deletionEpoch))
+	return p.selectUnarchivedWindow(claimant).Intersect(p.findUnverified(c, claimant.Member, p.deletionEpoch))
+}
+
+// selectUnarchivedWindow returns the log that claimant has in its own window, and could not copy from the archive.
+func (p *Planner) selectUnarchivedWindow(claimant *retention.Assignment) ids.RangeSet {
+	window := claimant.Has.SelectFrom(claimant.Windows[1])
 	if archive := p.plan.Find(topology.ArchiveHolder); archive != nil && claimant.Archive != "" && claimant.Archive == archive.Archive {
-		return unverified.Subtract(archive.Has)
+		return window.Subtract(archive.Has)
 	}
-	return unverified
+	return window
 }

@@ -55,6 +55,6 @@ func (p *Planner) IsStable() bool {
 			return false
 		}
 	}
-	return p.verification.Epoch == 0 && p.deletionEpoch == 0 && len(p.freeingUntil) == 0 &&
+	return p.verification.Epoch == 0 && p.deletionEpoch == 0 && len(p.expiring) == 0 && len(p.freeingUntil) == 0 &&
 		len(p.plan.Lost) == 0 && len(p.plan.Unavailable) == 0
 }

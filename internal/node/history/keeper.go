@@ -65,6 +65,8 @@ type Keeper struct {
 	// emptyEpoch, verificationEpoch, unusable and unverified are those of wire.Holding.
 	emptyEpoch, verificationEpoch ids.Epoch
 	unusable, unverified          ids.RangeSet
+	// verifiedExpiring holds each read that concerns wire.Directory.Expiring.
+	verifiedExpiring []ids.Range
 	// verifiedArchive and released are those of wire.Holding.
 	verifiedArchive ids.RangeSet
 	released        wire.Release
@@ -205,6 +207,7 @@ func (k *Keeper) DescribeHolding(r *Replica) *wire.Holding {
 	}
 	if r.Member != nil {
 		holding.TrimPosition = k.log.FindReleaseLimit(r.Configuration.GetTrimOffset(r.Member))
+		holding.VerifiesExpiring, holding.VerifiedExpiring = r.Member.History != nil, ids.NewRangeSet(k.verifiedExpiring...)
 	}
 	finished := append(slices.Clip(detached), ids.Range{First: state.First, End: holding.Tail})
 	holding.First, holding.Damaged = finished[0].First.Position, ids.NewRangeSet(finished...).Subtract(holding.Ranges)

@@ -61,6 +61,7 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 	if directory.HeldOffset = p.findHeldOffset(c); recipient.History != nil {
 		directory.Verification = p.claimantVerification
 	}
+	directory.Expiring = p.expiring[recipient.ID]
 	if reader := p.readers[recipient.ID]; reader != nil {
 		directory.Verification.Ranges = directory.Verification.Ranges.Union(reader.ranges)
 	}
@@ -86,7 +87,7 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 		source.Damaged = source.Damaged.Subtract(p.plan.Available)
 		isUseful := len(toFetch) > 0 || member != nil && (member.History != nil || len(source.Damaged) > 0 || len(source.Ranges.Intersect(toForward)) > 0)
 		if isUseful && source.Member != recipient.ID {
-			source.Pending, source.Unusable, source.Unverified = nil, nil, nil
+			source.Pending, source.Unusable, source.Unverified, source.VerifiedExpiring = nil, nil, nil, nil
 			if len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
 				source.Backfill, source.IsImporting = ids.Range{}, false
 			}

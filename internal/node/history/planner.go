@@ -85,6 +85,8 @@ type Planner struct {
 	readersEpoch ids.Epoch
 	// claimantVerification replaces verification for the members with windows of their own.
 	claimantVerification wire.Verification
+	// expiring holds wire.Directory.Expiring for each member, and unverifiedExpiring the part that it has yet to read.
+	expiring, unverifiedExpiring map[ids.MemberID]ids.RangeSet
 	// deletionEpoch is that of the first wire.Verification that counts for an unverified deletion, or 0.
 	deletionEpoch ids.Epoch
 	// freeingUntil has the nodes that are releasing unconfirmed log for lack of space.
@@ -234,6 +236,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 			state.unpinnedAt = c.Saved.Position
 		}
 	}
+	p.holdExpiringLog(c)
 	if p.updateVerification(c); archive != nil {
 		p.holdStalledLog(c, archive.Stalled)
 		p.holdUntilListed(c, archive.IsListingStale)
@@ -428,7 +431,10 @@ func (p *Planner) FillStatus(c *Cluster, status *wire.PrimaryStatus) {
 		}
 		shown.UnconfirmedBytes, shown.ReportEpoch = p.measureUnconfirmedBytes(assignment), assignment.Epoch
 		heldBytes := measureDistance(p.findHoldStart(s), c.Saved.Position)
-		shown.HeldBytes = max(heldBytes, pinnedBytes, p.measureArchivedHold(assignment, c.Saved), shown.UnconfirmedBytes)
+		shown.HeldBytes = max(heldBytes, pinnedBytes, p.measureArchivedHold(assignment, c.Saved), shown.UnconfirmedBytes, p.measureExpiringBytes(assignment))
+	}
+	if own := p.plan.Find(c.Member.ID); own != nil {
+		status.HandoverBytes = p.measureExpiringBytes(own)
 	}
 	for _, current := range p.handovers {
 		if current.verificationEpoch != 0 {

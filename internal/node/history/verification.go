@@ -255,16 +255,21 @@ func (p *Planner) findUnverified(c *Cluster, member ids.MemberID, minEpoch ids.E
 // FindNextVerification returns the whole segments, of about maxBytes, that the node is to read
 // next, and the epoch of that request. The caller reports success with MarkVerified.
 func (k *Keeper) FindNextVerification(r *Replica, maxBytes int64) (next ids.Range, epoch ids.Epoch, isFound bool) {
-	if k.directory == nil || k.directory.Verification.Epoch == 0 {
-		k.verificationEpoch, k.unverified, k.verifiedArchive = 0, nil, nil
-		return ids.Range{}, 0, false
+	var request wire.Verification
+	if k.directory != nil {
+		request = k.directory.Verification
 	}
-	request, state := k.directory.Verification, k.log.GetState()
-	if k.verificationEpoch != request.Epoch { // Later log is verified as it arrives.
+	state := k.log.GetState()
+	if request.Epoch == 0 {
+		k.verificationEpoch, k.unverified, k.verifiedArchive = 0, nil, nil
+	} else if k.verificationEpoch != request.Epoch { // Later log is verified as it arrives.
 		k.verifiedArchive = nil
 		k.verificationEpoch, k.unverified = request.Epoch, ids.NewRangeSet(append(k.log.ListDetached(), ids.Range{First: state.First, End: state.Stored})...)
 	}
-	remaining := k.unverified.Intersect(k.ListStored(r, state.Stored)).Intersect(request.Ranges)
+	remaining := k.unverified.Intersect(request.Ranges).Union(k.findUnreadExpiring())
+	if len(remaining) > 0 {
+		remaining = remaining.Intersect(k.ListStored(r, state.Stored))
+	}
 	if len(remaining) == 0 {
 		return ids.Range{}, 0, false
 	}
@@ -281,7 +286,7 @@ func (k *Keeper) FindNextVerification(r *Replica, maxBytes int64) (next ids.Rang
 
 // MarkVerified takes the results of FindNextVerification, once verified has been read without an error.
 func (k *Keeper) MarkVerified(verified ids.Range, epoch ids.Epoch) {
-	if epoch == k.verificationEpoch {
+	if k.verifiedExpiring = append(k.verifiedExpiring, verified); epoch == k.verificationEpoch {
 		k.unverified = k.unverified.Subtract(ids.NewRangeSet(verified))
 	}
 }

@@ -121,5 +121,5 @@ func (n *Node) isSteady(now time.Time) bool {
 // hasHistoryWork reports whether the node has log to repair, copy, verify or remove.
 func (n *Node) hasHistoryWork(storage *storageState) bool {
 	return storage.damageEnd > 0 || storage.suspectedCount > 0 || len(n.log.ListUnstoredReleases()) > 0 || len(n.log.ListDetached()) > 0 ||
-		!n.backfill.IsComplete || n.keeper.GetDirectory().Verification.Epoch != 0
+		!n.backfill.IsComplete || n.keeper.GetDirectory().Verification.Epoch != 0 || len(n.keeper.GetDirectory().Expiring) > 0
 }

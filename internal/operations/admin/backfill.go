@@ -138,7 +138,7 @@ func (l *findingList) diagnoseLosses(status *Status) {
 		l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window or a consumer's hold covers; %s", topology.FormatRanges(topology.ListOffsetRanges(status.primary.Primary.Lost)), advice)
 	}
 	if status.primary != nil && status.primary.Primary.HandoverBytes > 0 && status.Configuration.Archive.RetiringEpoch == 0 {
-		l.add(SeverityOK, "history_verifying", "", "a member with a shortened window keeps %s of log until the others have verified their copies",
+		l.add(SeverityOK, "history_verifying", "", "a member keeps %s of log outside its windows until the others have verified their copies",
 			units.FormatBytes(status.primary.Primary.HandoverBytes))
 	}
 	if unavailable := status.History.Unavailable; len(unavailable) > 0 {

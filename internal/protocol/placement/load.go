@@ -20,12 +20,17 @@ const minBytesPerWeight = 1 << 30
 type Host struct {
 	Boot ids.BootID
 	Disk ids.DiskID
+	// IsDraining is true if it should get no new replica or role. It still leads and supplies its logs.
+	IsDraining bool
 }
 
 // Hosts has the nodes that are reachable, by name.
 type Hosts map[string]Host
 
-func (h Hosts) isReachable(name string) bool {
+// isReachable is false for a node that is draining.
+func (h Hosts) isReachable(name string) bool { return h.isRunning(name) && !h[name].IsDraining }
+
+func (h Hosts) isRunning(name string) bool {
 	_, isFound := h[name]
 	return isFound
 }

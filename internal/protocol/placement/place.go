@@ -54,7 +54,7 @@ func (p *Planner) Place(defaultConfiguration *topology.Configuration, change top
 	change.Replicas = nil
 	for index, replica := range replicas {
 		initial := topology.InitialReplica{Node: replica.Name}
-		if index < placed.commitSetCount {
+		if index < placed.commitSetCount && p.hosts.isReachable(replica.Name) {
 			initial.Boot, initial.Disk = p.hosts[replica.Name].Boot, p.hosts[replica.Name].Disk
 		}
 		change.Replicas, placed.nodes = append(change.Replicas, initial), append(placed.nodes, replica.Name)

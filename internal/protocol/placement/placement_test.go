@@ -193,6 +193,14 @@ func TestUnreachableReplicaIsDroppedFirst(t *testing.T) {
 	require.Equal(t, "the sites", formatSites(m.logs[0]), "main=4")
 }
 
+func TestDrainingNodeStillLeadsAndSuppliesAMove(t *testing.T) {
+	m, name := newModelWithLeavingStandby(t, "", "")
+	for _, draining := range []string{name, m.logs[0].ListMembersInOrder()[0].Name} {
+		m.hosts[draining] = Host{IsDraining: true}
+		require.Equal(t, "the next change once "+draining+" drains", m.newPlanner().PlanLog(m.logs[0]).Change.Kind, topology.KindAddStandby)
+	}
+}
+
 func TestRetiringReplicaStaysIfItsSuccessorLeavesTheCluster(t *testing.T) {
 	m := newModel(t, "main=4")
 	m.createLogs(1, "", "")

@@ -49,7 +49,7 @@ func (p *Planner) PlanLog(configuration *topology.Configuration) Step {
 		l.awaitRemovals()
 	}
 	// Only a primary completes a move, and each epoch would restart the round that appoints one.
-	if primary := l.getPrimary(); !l.step.IsSettled() && (configuration.Term == 0 || !p.hosts.isReachable(primary.Name)) {
+	if primary := l.getPrimary(); !l.step.IsSettled() && (configuration.Term == 0 || !p.hosts.isRunning(primary.Name)) {
 		l.step = Step{WaitingFor: "the log has no reachable primary", IsBlocked: true}
 	}
 	for _, node := range l.missing {
@@ -197,7 +197,7 @@ func (l *logPlanner) mayLoseHistory(member *topology.Member) bool {
 	case node == nil || !node.MayLoseHistory:
 		return false
 	case l.view.HasWindowSuccessor(member):
-		return !l.hosts.isReachable(member.Name)
+		return !l.hosts.isRunning(member.Name)
 	}
 	return !slices.ContainsFunc(l.missing, func(other candidate) bool {
 		return l.hosts.isReachable(other.Name) && l.view.FindMemberByName(other.Name) == nil
@@ -207,7 +207,7 @@ func (l *logPlanner) mayLoseHistory(member *topology.Member) bool {
 // dropUnreachable does not wait for a replacement, because log is held for the member meanwhile.
 func (l *logPlanner) dropUnreachable() bool {
 	return slices.ContainsFunc(l.surplus, func(member *topology.Member) bool {
-		return !member.Retiring && l.isLeaving(member) && !l.hosts.isReachable(member.Name) && l.removeMember(member)
+		return !member.Retiring && l.isLeaving(member) && !l.hosts.isRunning(member.Name) && l.removeMember(member)
 	})
 }
 

@@ -24,7 +24,7 @@ type Coverage struct {
 
 // NewCoverage takes the member that an override appoints, whose whole log then counts as saved, or else topology.ArchiveHolder.
 func (r *Reports) NewCoverage(appointee ids.MemberID) *Coverage {
-	configuration, copies := r.Configuration, r.ListCopies(appointee)
+	configuration, copies := r.Configuration, r.listAllCopies(appointee)
 	c := &Coverage{configuration: configuration, existing: r.findExistingLog(copies), saved: map[ids.MemberID]ids.RangeSet{}}
 	extent := r.FindArchiveExtent()
 	if extent != nil {

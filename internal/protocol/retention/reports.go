@@ -18,12 +18,19 @@ type Reports struct {
 }
 
 // ListCopies returns the log that the reachable holders have. The primary's view stands in for subject if that does not answer.
-func (r *Reports) ListCopies(subject ids.MemberID) (copies []topology.Copy) {
+// It omits any other member that has damage, since release 0.4.0 reports a damaged last segment as intact.
+func (r *Reports) ListCopies(subject ids.MemberID) []topology.Copy {
+	return slices.DeleteFunc(r.listAllCopies(subject), func(entry topology.Copy) bool {
+		node := r.Nodes[entry.Member]
+		return entry.Member != subject && node != nil && node.Report.Damaged
+	})
+}
+
+func (r *Reports) listAllCopies(subject ids.MemberID) (copies []topology.Copy) {
 	for _, member := range r.Configuration.Members {
 		switch node, view := r.Nodes[member.ID], r.findView(member.ID); {
 		case node != nil && node.Copy.Member == member.ID && (node.Copy.Epoch != 0 || view == nil):
-			// What it has may have been given up by an override, or have damage after its last finished segment.
-			if !node.Report.Damaged && node.Report.LastTerm >= r.Configuration.ForcedTerm || member.ID == subject {
+			if node.Report.LastTerm >= r.Configuration.ForcedTerm || member.ID == subject { // An override may have given up the log of any other.
 				copies = append(copies, node.Copy)
 			}
 		case member.ID == subject && view != nil:
@@ -47,7 +54,7 @@ func (r *Reports) AttachCopies(configuration *topology.Configuration, change top
 			holds = append(holds, r.findArchiveHold())
 		}
 		// A hold's position is unknown here, so each part is selected by its own offsets.
-		lacked := r.findExistingLog(copies)
+		lacked := r.findExistingLog(r.listAllCopies(subject))
 		for _, entry := range copies {
 			unknown.Held, lacked = unknown.Held.Union(holds.Select(entry.Ranges)), lacked.Subtract(entry.Ranges)
 		}
@@ -111,20 +118,20 @@ func (r *Reports) findLastPlan() *wire.LastPlan {
 	return latest.LastPlan
 }
 
-// findConsumerStart returns a lower bound for the start of the consumers' hold, or ids.UnboundedPoint.
+// findConsumerStart returns a lower bound for the start of the consumers' hold. Its offset is unbounded if there is none.
 func (r *Reports) findConsumerStart() ids.Point {
-	held := r.Configuration.GetConsumerFloor()
-	switch plan := r.findLastPlan(); {
+	plan, held := r.findLastPlan(), ids.UnboundedOffset
+	switch {
 	case !r.Configuration.HasConsumers:
-		return ids.UnboundedPoint
-	case r.Primary != nil && r.Primary.Consumers != nil && len(r.Primary.Consumers.Slowest) > 0:
-		held = r.Primary.Consumers.Slowest[0].NextOffset
-	case r.Primary != nil && r.Primary.SavedKnown:
-		return ids.UnboundedPoint
-	case plan != nil && plan.HeldOffset != nil:
-		held = max(held, *plan.HeldOffset)
+	case plan != nil && plan.HeldOffset != nil: // It covers the commits that are not saved yet.
+		held = *plan.HeldOffset
+	case r.Primary == nil || !r.Primary.SavedKnown:
+		held = 0
 	}
-	return ids.Point{Offset: held}
+	if r.Primary != nil && r.Primary.Consumers != nil && len(r.Primary.Consumers.Slowest) > 0 { // One may be newer than the plan.
+		held = min(held, r.Primary.Consumers.Slowest[0].NextOffset)
+	}
+	return ids.Point{Offset: max(held, r.Configuration.GetConsumerFloor())}
 }
 
 // findExistingLog returns the log that any holder may have. Only a primary knows that no silent one has a record.
@@ -134,11 +141,6 @@ func (r *Reports) findExistingLog(copies []topology.Copy) (existing ids.RangeSet
 		for _, view := range r.Primary.Standbys {
 			if view.Connected {
 				existing = existing.Union(view.Copy.Ranges)
-			}
-		}
-		for _, node := range r.Nodes {
-			if node.Primary == r.Primary { // ListCopies omits it while it has damage.
-				existing = existing.Union(node.Copy.Ranges)
 			}
 		}
 	} else if plan := r.findLastPlan(); plan != nil && plan.Epoch >= r.Configuration.GetWindowsEpoch() {

@@ -22,7 +22,7 @@ const (
 	GateRehearsalSourceState
 	// GateImplicitGrants: a revocation from a name without grants leaves it at most read and append.
 	GateImplicitGrants
-	// GateCoverage has only fields of reports, which an older build ignores. They are written at any version.
+	// GateCoverage has only fields of reports and requests, which an older build ignores. They are written at any version.
 	GateCoverage
 	// GateReaderOverride is a field of a read, which an older node ignores, and a temporary file. Both are written at any version.
 	GateReaderOverride
@@ -59,6 +59,7 @@ var Gates = [...]Definition{
 	GateCoverage: {Since: 2, Additions: []string{
 		"protocol/wire.NodeStatus.last_plan", "protocol/wire.LastPlan.epoch", "protocol/wire.LastPlan.absent", "protocol/wire.LastPlan.held_offset",
 		"protocol/topology.OutcomeLosesHistory", "protocol/topology.SiteLossPrediction.missing_ranges",
+		"protocol/wire.Directory.expiring", "protocol/wire.Holding.verifies_expiring", "protocol/wire.Holding.verified_expiring",
 	}},
 
 	GateReaderOverride: {Since: 2, Additions: []string{"protocol/wire.ReadRequest.forced_term", "storage/vfs.readProbeName"}},

@@ -37,6 +37,9 @@ type Holding struct {
 	Unverified        ids.RangeSet `json:"unverified,omitempty"`
 	// VerifiedArchive holds the archived records that it has read for that Verification. Each position is an offset.
 	VerifiedArchive ids.RangeSet `json:"verified_archive,omitempty"`
+	// VerifiesExpiring is true if it has a window of its own, and its build reads Directory.Expiring. VerifiedExpiring is what it has read.
+	VerifiesExpiring bool         `json:"verifies_expiring,omitempty"`
+	VerifiedExpiring ids.RangeSet `json:"verified_expiring,omitempty"`
 	// Backfill is the range that it is copying, or is ready to.
 	Backfill ids.Range `json:"backfill,omitzero"`
 	// IsImporting is true while it copies from another site.
@@ -79,6 +82,8 @@ type Directory struct {
 	Offer  Offer        `json:"offer,omitzero"`
 	// Verification is zero unless a member is about to give up its copy.
 	Verification Verification `json:"verification,omitzero"`
+	// Expiring is the log of this member's own window that other members release once it has read it from its device.
+	Expiring ids.RangeSet `json:"expiring,omitempty"`
 	// UnverifiedArchive holds the archived records that this member is to read for Verification. Each position is an offset.
 	UnverifiedArchive ids.RangeSet `json:"unverified_archive,omitempty"`
 	// ArchiveHole is log that this member, the uploader, is to copy because no node that has it can upload it.

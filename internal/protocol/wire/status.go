@@ -103,7 +103,7 @@ type PrimaryStatus struct {
 	// none has, until the configuration records that.
 	Unavailable ids.RangeSet `json:"unavailable,omitempty"`
 	Lost        ids.RangeSet `json:"lost,omitempty"`
-	// HandoverBytes is the most log that a member with a shortened window keeps until another has verified its own copy.
+	// HandoverBytes is the most log that a member keeps until another has verified its own copy, and that no standby is charged with.
 	HandoverBytes int64 `json:"handover_bytes,omitempty"`
 	// RefusedOffsetCount is the number of appends that this term has refused because their bare offset may have been reused.
 	RefusedOffsetCount int `json:"refused_offset_count,omitempty"`

@@ -341,6 +341,21 @@ func TestScrubCompletesAPassAcrossRestarts(t *testing.T) {
 	t.Fatalf("no pass is complete after %d restarts", segmentCount)
 }
 
+func TestScrubCompletesAPassOfALogThatGrowsFaster(t *testing.T) {
+	t.Parallel()
+	const segmentCount = 3
+	log := newSavedLog(t, segmentCount)
+	for range 10 * segmentCount {
+		passComplete, err := log.Scrub(1)
+		require.NoError(t, err)
+		if passComplete {
+			return
+		}
+		appendAndFlush(t, log.Log, log.addSegments(2, 2, 600))
+	}
+	t.Fatalf("no pass is complete after %d steps", 10*segmentCount)
+}
+
 func TestScrubClearsDamageThatHasGone(t *testing.T) {
 	for index := range 4 {
 		log := newSavedLog(t, 2)

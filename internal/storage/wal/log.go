@@ -88,8 +88,10 @@ type Log struct {
 	throttle Throttle
 
 	// scrubMutex guards the progress of Scrub.
-	scrubMutex      sync.Mutex
-	scrubPosition   ids.Position
+	scrubMutex    sync.Mutex
+	scrubPosition ids.Position
+	// scrubEnd is where the log ended when this pass began, or 0. A log may grow faster than it is scrubbed.
+	scrubEnd        ids.Position
 	scrubGeneration uint64
 
 	// flushMutex serializes the writers of log bytes.

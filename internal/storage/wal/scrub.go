@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +20,7 @@ func (l *Log) Scrub(maxBytes int) (passComplete bool, err error) {
 	defer l.scrubMutex.Unlock()
 	err = l.retryIfStale(func(view *snapshot) error {
 		var buffer []byte
+		l.scrubEnd = cmp.Or(l.scrubEnd, view.Stored.Position)
 		for remainingBytes := max(maxBytes, 1); ; remainingBytes -= max(len(buffer), int(l.blockSize)) {
 			run := view.selectRange(func(stored ids.Range) bool { return stored.End.Position > l.scrubPosition })
 			if l.scrubGeneration != view.generation && l.scrubPosition > run.First.Position && len(run.segments) > 0 {
@@ -26,7 +28,7 @@ func (l *Log) Scrub(maxBytes int) (passComplete bool, err error) {
 				l.scrubPosition = run.findExtent(l.scrubPosition).start.Position
 			}
 			l.scrubGeneration, l.scrubPosition = view.generation, max(l.scrubPosition, run.First.Position)
-			if passComplete = l.scrubPosition >= run.Stored.Position; passComplete || remainingBytes <= 0 {
+			if passComplete = l.scrubPosition >= run.Stored.Position || l.scrubEnd > 0 && l.scrubPosition >= l.scrubEnd; passComplete || remainingBytes <= 0 {
 				break
 			}
 			var err error
@@ -35,7 +37,7 @@ func (l *Log) Scrub(maxBytes int) (passComplete bool, err error) {
 			}
 		}
 		if passComplete {
-			l.scrubPosition = 0
+			l.scrubPosition, l.scrubEnd = 0, 0
 		}
 		return nil
 	})
