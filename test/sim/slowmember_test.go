@@ -249,14 +249,25 @@ func (c *scenario) countSwapsUnderPauses(duration, maxPauseDuration, minRunDurat
 	return int(c.getNewest().Epoch - epoch)
 }
 
+// allowOneNeedlessSwap marks the first swap under pauses as the known issue. A second one is a violation.
+func (c *scenario) allowOneNeedlessSwap(t *testing.T, swapCount int) {
+	t.Helper()
+	c.require(swapCount <= 1, "the commit set changed %d times", swapCount)
+	if swapCount > 0 {
+		knownbug.AllowFailure(t, "Busy machines can cause a needless swap", "was replaced",
+			errors.New("a synchronous standby was replaced by one that pauses as often"))
+	}
+}
+
 func TestBusyMachinesCauseNoChurn(t *testing.T) {
 	runScenario(t, addLocalSpare, func(c *scenario) {
-		swapCount := c.countSwapsUnderPauses(30*time.Second, 80*time.Millisecond, 0)
-		c.require(swapCount <= 1, "the commit set changed %d times", swapCount)
-		if swapCount > 0 {
-			knownbug.AllowFailure(t, "Busy machines can cause a needless swap", "was replaced",
-				errors.New("a synchronous standby was replaced by one that pauses as often"))
-		}
+		c.allowOneNeedlessSwap(t, c.countSwapsUnderPauses(30*time.Second, 80*time.Millisecond, 0))
+	})
+}
+
+func TestShortPausesThatMayOverlapCauseNoSwap(t *testing.T) {
+	runScenario(t, addLocalSpare, func(c *scenario) {
+		c.allowOneNeedlessSwap(t, c.countSwapsUnderPauses(10*time.Second, 20*time.Millisecond, 0))
 	})
 }
 

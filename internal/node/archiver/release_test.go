@@ -1,9 +1,11 @@
 package archiver
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -83,21 +85,45 @@ func TestReleaseOfMoreHeldRangesThanFitNamesOnlyTheOldest(t *testing.T) {
 	require.Equal(t, "both releases", f.Configuration.Archive.GetRelease(), expected)
 }
 
-func TestManyLossesDoNotKeepAReleaseFromFreeingTheDisks(t *testing.T) {
+// newFixtureWithLosses has an archive that lacks every second position before 1000, and a node with the log from firstHeld on.
+func newFixtureWithLosses(firstHeld int) (*fixture, *wire.ArchiveExtent) {
 	f, extent := newHoldingFixture(), &wire.ArchiveExtent{End: newPoint(1000)}
-	const firstHeld = 1000 - 2*(topology.MaxArchiveRanges-1) // With the log after the archive's end, the held ranges fill one release.
 	f.Plan.Assignments[0].Has = ids.NewSuffix(newPoint(firstHeld))
 	for position := 0; position < 1000; position += 2 {
 		extent.Missing = append(extent.Missing, newRanges(position, position+1)...)
 		extent.Ranges = append(extent.Ranges, newRanges(position+1, position+2)...)
 	}
 	f.reportExtent(extent)
+	return f, extent
+}
+
+func TestManyLossesDoNotKeepAReleaseFromFreeingTheDisks(t *testing.T) {
+	const firstHeld = 1000 - 2*(topology.MaxArchiveRanges-1) // With the log after the archive's end, the held ranges fill one release.
+	f, extent := newFixtureWithLosses(firstHeld)
 	for end := 2000; end < 2005; end++ { // The store records none of them.
 		require.Equal(t, "whether losses are omitted", f.commitRelease(t, end) > 0, true)
 		held := ids.RangeSet{{First: newPoint(firstHeld), End: newPoint(end)}}.Subtract(extent.Ranges)
 		require.Equal(t, "held log that is not released", held.Subtract(f.Configuration.Archive.Released), nil)
 	}
 	require.Equal(t, "released log that is intact", extent.Ranges.Intersect(f.Configuration.Archive.Released), nil)
+}
+
+// The store records none of the releases.
+func TestRepeatedReleasesEndTheHoldOfHundredsOfRanges(t *testing.T) {
+	const firstHeld, end = 500, 2000
+	f, extent := newFixtureWithLosses(firstHeld)
+	held := newRanges(firstHeld, end).Subtract(extent.Ranges)
+	for range held {
+		if len(f.Configuration.Archive.Released) < topology.MaxReleasedRanges { // The witnesses refuse any more.
+			f.commitRelease(t, end)
+		}
+	}
+	require.Equal(t, "released log that is intact", extent.Ranges.Intersect(f.Configuration.Archive.Released), nil)
+	var err error
+	if remaining := held.Subtract(f.Configuration.Archive.Released); len(remaining) > 0 {
+		err = fmt.Errorf("%d of %d ranges are still held", len(remaining), len(held))
+	}
+	knownbug.ExpectFailure(t, "Over 64 scattered bad objects in a store that refuses writes can stop appends", "are still held", err)
 }
 
 func TestOnlyAReportOfTheLastReleaseSettlesIt(t *testing.T) {
