@@ -18,14 +18,14 @@ type WriterToken = ids.WriterToken
 // last record, which is saved, or is zero for an empty log. Pass the token to [Client.WithWriterToken].
 //
 // The next fence, a failover override and a restore each invalidate the token. FenceWriters needs the right `fence`, a majority
-// of the witnesses and a writable log, and is refused for PostgreSQL's WAL. It retries until ctx ends. An error matches
-// [ErrRefused] or [ErrUnknown]; after the latter the former writer may be fenced, so call it again.
+// of the witnesses and a writable log, and is refused for PostgreSQL's WAL. A log's first fence also waits for its archive.
+// It retries until ctx ends. An error matches [ErrRefused] or [ErrUnknown]; after the latter the former writer may be fenced, so call it again.
 func (c *Client) FenceWriters(ctx context.Context) (WriterToken, Cursor, error) {
 	reply, err := c.postChange(ctx, "writer-fence", "writer fence", struct {
 		Request ids.RequestID `json:"request_id"`
 	}{ids.NewRequestID()})
 	if errors.Is(err, ErrUnknown) {
-		err = fmt.Errorf("%w; a committed fence is not confirmed until the log is writable", err)
+		err = fmt.Errorf("%w; a committed fence is not confirmed until the log is writable, nor its first one until its archive is", err)
 	}
 	if err != nil {
 		return WriterToken{}, Cursor{}, err

@@ -174,3 +174,39 @@ func requireWriterFenceViolation(failure *violation) *violation {
 	}
 	return nil
 }
+
+// Otherwise the loss of the witnesses' disks and of the primary, in one power cut, would lose the fence and no record.
+func TestFirstWriterFenceWaitsUntilTheCommitSetHasStoredIt(t *testing.T) {
+	runScenario(t, forbidRemoteSync, func(c *scenario) {
+		c.stopLoad()
+		c.sync1.disk.hungUntil = c.now + 400*time.Millisecond
+		epoch := c.takeOver(c.addWriter()).token.Epoch
+		for _, h := range []*host{c.n1, c.sync1, c.sync2} {
+			n := h.getNode()
+			stored := n.core.GetLogReport(n.readClock()).StoredEpoch
+			c.require(stored >= epoch, "%s has stored epoch %d, expected %d", h, stored, epoch)
+		}
+		c.isLoadEnabled = true
+	})
+}
+
+func TestOnlyTheFirstWriterFenceWaitsForTheArchive(t *testing.T) {
+	runScenario(t, useArchiveWithRoom, func(c *scenario) {
+		for range 2 {
+			c.failStore(errors.New("connection refused"), 3*time.Second)
+			first := c.startTakeover(c.addWriter())
+			c.runFor(time.Second)
+			repeated := c.startTakeover(c.addWriter())
+			c.runFor(1500 * time.Millisecond)
+			c.require(first.token.IsZero() && repeated.token.IsZero(), "a fence has returned while the store was down")
+			c.waitFor("the archive has the fence", func() bool { return !c.getNewest().WriterFence.AwaitsArchive })
+
+			c.failStore(errors.New("connection refused"), 3*time.Second)
+			startedAt := c.now
+			c.takeOver(c.addWriter())
+			c.require(c.now-startedAt < time.Second, "a later takeover took %v, expected it not to wait for the store", c.now-startedAt)
+			c.commitChange(topology.Change{Kind: topology.KindUnfenceWriters})
+			c.runFor(3 * time.Second)
+		}
+	})
+}

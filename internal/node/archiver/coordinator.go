@@ -272,6 +272,13 @@ func (c *Coordinator) FindChange(now time.Time, cluster *Cluster) (topology.Chan
 		return c.findConfirmation(now, cluster)
 	}
 	c.followConfiguration(now, cluster.Configuration)
+	fence := &cluster.Configuration.WriterFence
+	hasRecordedFence := func(member Member) bool {
+		return member.Report.ID == archive.ID && member.Report.FenceEpoch == fence.FirstEpoch
+	}
+	if fence.AwaitsArchive && slices.ContainsFunc(cluster.Members, hasRecordedFence) {
+		return topology.Change{Kind: topology.KindConfirmArchivedFence}, true
+	}
 	if change, isFound := c.findSuspectChange(now, cluster.Plan, c.getCurrentExtent()); isFound {
 		return change, true
 	}

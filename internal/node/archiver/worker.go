@@ -280,7 +280,7 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	if lossCount := uploader.GetLossCount(); lossCount != w.lossCount { // Objects are seldom lost in one log alone.
 		w.lossCount, queues.audits.changedAt = lossCount, now
 	}
-	if canUpload && w.isReviewDue(now, configuration) {
+	if w.report.FenceEpoch = uploader.GetFenceEpoch(); canUpload && w.isReviewDue(now, configuration) {
 		jobs = append(jobs, w.startReview(now, configuration))
 	}
 	defer func() { w.report.IsIdle = canUpload && !w.isUploading }()

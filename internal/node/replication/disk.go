@@ -217,7 +217,10 @@ func (n *Node) newIdentityRequest() *DiskRequest {
 				n.disk.identityRetryAt = now.Add(identityRetryDelay)
 				return
 			}
-			n.disk.storedIdentity, n.disk.identityRetryAt = identity, time.Time{}
+			fenceEpoch := n.getStoredFenceEpoch()
+			if n.disk.storedIdentity, n.disk.identityRetryAt = identity, (time.Time{}); n.getStoredFenceEpoch() != fenceEpoch {
+				n.reportHolding() // A takeover waits for it.
+			}
 		},
 	}
 }

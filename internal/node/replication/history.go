@@ -55,6 +55,10 @@ func (n *Node) maintainHistory(now time.Time) {
 	n.reviewBackfill(now)
 	n.reviewVerification(now)
 	n.reviewArchiveVerification()
+	n.reportHolding()
+}
+
+func (n *Node) reportHolding() {
 	if f := &n.follower; f.link != nil {
 		if holding := n.describeHolding(); !reflect.DeepEqual(holding, f.sentHolding) {
 			f.sentHolding = holding
@@ -72,6 +76,7 @@ func (n *Node) describeHolding() *wire.Holding {
 	if holding.Pending = holding.Pending.Union(ids.NewRangeSet(progress.Taken...)); b.mayAdopt {
 		holding.Pending = holding.Pending.Union(b.Missing)
 	}
+	holding.FenceEpoch = n.getStoredFenceEpoch()
 	return holding
 }
 

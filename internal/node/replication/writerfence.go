@@ -18,6 +18,32 @@ func (p *primary) checkWriterToken(request *Request) *wire.Error {
 	return nil
 }
 
+func (n *Node) getStoredFenceEpoch() ids.Epoch {
+	if stored := n.disk.storedIdentity.Configuration; stored != nil {
+		return stored.WriterFence.FirstEpoch
+	}
+	return 0
+}
+
+// checkFenceIsDurable refuses while a recovery of the witnesses or a restore could find the log without a fence.
+// Either invalidates the token, so a takeover of a fenced log does not wait.
+func (p *primary) checkFenceIsDurable() *wire.Error {
+	node, fence := p.node, &p.node.GetConfiguration().WriterFence
+	const unstored = "%s has yet to store the log's first writer fence, of epoch %d"
+	if node.getStoredFenceEpoch() < fence.FirstEpoch {
+		return wire.NewError(wire.CodeUnavailable, unstored, node.self.Name, fence.FirstEpoch)
+	}
+	for _, entry := range p.waitSet {
+		if s := entry.standby; fence.FirstEpoch > 0 && (s.holding == nil || s.holding.FenceEpoch < fence.FirstEpoch) {
+			return wire.NewError(wire.CodeUnavailable, unstored, s.member.Name, fence.FirstEpoch)
+		}
+	}
+	if fence.AwaitsArchive {
+		return wire.NewError(wire.CodeUnavailable, unstored, "the archive", fence.FirstEpoch)
+	}
+	return nil
+}
+
 // ConfirmFence calls done once, within this event or a later one, with a refusal or with the cursor of a saved record
 // that no append follows which the fence of epoch excludes. That is the zero Cursor for an empty log.
 func (n *Node) ConfirmFence(now time.Time, epoch ids.Epoch, done func(last wire.Cursor, refusal *wire.Error)) {
@@ -32,6 +58,10 @@ func (n *Node) ConfirmFence(now time.Time, epoch ids.Epoch, done func(last wire.
 		return
 	}
 	n.Wake(now)
+	if refusal := p.checkFenceIsDurable(); refusal != nil {
+		done(wire.Cursor{}, refusal)
+		return
+	}
 	var last wire.Cursor
 	end := p.sequencer.getNextOffset()
 	if end > 0 {

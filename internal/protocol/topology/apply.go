@@ -75,6 +75,7 @@ var logRules = map[Kind]rule[Configuration]{
 	KindCancelSwitchover:    {OriginPrimary, cancelSwitchover},
 
 	KindSettleArchiveRelease: {OriginPrimary, settleArchiveRelease},
+	KindConfirmArchivedFence: {OriginPrimary, confirmArchivedFence},
 	KindSetArchiveSuspects:   {OriginPrimary, setArchiveSuspects},
 
 	KindEnableConsumers:   {OriginPrimary, enableConsumers},

@@ -98,6 +98,8 @@ const (
 	KindDropArchiveHold Kind = "drop_archive_hold"
 	// KindSettleArchiveRelease removes Ranges from Archive.Released.
 	KindSettleArchiveRelease Kind = "settle_archive_release"
+	// KindConfirmArchivedFence clears WriterFence.AwaitsArchive.
+	KindConfirmArchivedFence Kind = "confirm_archived_fence"
 	// KindSetArchiveSuspects replaces Archive.Suspected with Ranges.
 	KindSetArchiveSuspects Kind = "set_archive_suspects"
 	// KindReplaceArchive sets archive_url to Archive.NextURL.

@@ -114,6 +114,8 @@ func summarizeChange(previous, current *View, change Change) string {
 		return fmt.Sprintf("trimmed history before offset %d", change.Offset)
 	case KindFenceWriters:
 		return "set a writer fence with token " + current.WriterFence.Token.String()
+	case KindConfirmArchivedFence:
+		return "the archive has recorded the writer fence"
 	case KindUnfenceWriters:
 		return "lifted the writer fence"
 	case KindSetLogKind:

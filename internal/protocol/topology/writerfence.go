@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // WriterFence says who may append to a log and trim it. It is zero for a log that has never had a fence. See journal/writer-fence.md.
@@ -16,8 +17,12 @@ type WriterFence struct {
 	Token ids.WriterToken `json:"token,omitzero"`
 	// Actor is the name of the certificate that obtained Token.
 	Actor string `json:"actor,omitempty"`
-	// Epoch last changed the other fields.
+	// Epoch last changed the fields above.
 	Epoch ids.Epoch `json:"epoch"`
+	// FirstEpoch, if known, has set IsSet. A fence returns only once the commit set has stored that epoch, and AwaitsArchive is false.
+	FirstEpoch ids.Epoch `json:"first_epoch,omitempty"`
+	// AwaitsArchive is true until the archive has recorded IsSet, so that a restore keeps it.
+	AwaitsArchive bool `json:"awaits_archive,omitempty"`
 }
 
 // Admits reports whether an append or trim with token, which may be zero, is allowed. A token that it refuses never becomes valid again.
@@ -65,16 +70,30 @@ func unfenceWriters(c *Configuration, _ Change) error {
 }
 
 // updateWriterFence completes c, which follows previous by change, once its epoch is final.
-func (c *Configuration) updateWriterFence(previous *Configuration, change Change) {
-	switch {
+func (c *View) updateWriterFence(previous *Configuration, change Change) {
+	switch f := &c.WriterFence; {
 	case change.Kind == KindFenceWriters:
-		c.WriterFence = WriterFence{IsSet: true, Token: c.NewWriterToken(c.Epoch, change.Request), Actor: change.Actor, Epoch: c.Epoch}
+		if !f.IsSet && version.GateDurableFence.IsOpen(c.GetActiveVersion()) {
+			f.FirstEpoch, f.AwaitsArchive = c.Epoch, true
+		}
+		f.IsSet, f.Token, f.Actor, f.Epoch = true, c.NewWriterToken(c.Epoch, change.Request), change.Actor, c.Epoch
 	case change.Kind == KindUnfenceWriters:
-		c.WriterFence = WriterFence{Epoch: c.Epoch}
-	case c.WriterFence.IsSet && c.ForcedTerm != previous.ForcedTerm:
+		*f = WriterFence{Epoch: c.Epoch}
+	case f.IsSet && c.ForcedTerm != previous.ForcedTerm:
 		// The holder may know records that were given up, and a lost epoch may have had a later fence.
-		c.WriterFence = WriterFence{IsSet: true, Epoch: c.Epoch}
+		f.Token, f.Actor, f.Epoch = ids.WriterToken{}, "", c.Epoch
 	}
+	if c.Policy.Archive.URL == "" { // A later archive records the fence before its first segment.
+		c.WriterFence.AwaitsArchive = false
+	}
+}
+
+func confirmArchivedFence(c *Configuration, _ Change) error {
+	if !c.WriterFence.AwaitsArchive {
+		return Refuse("no writer fence waits for the archive")
+	}
+	c.WriterFence.AwaitsArchive = false
+	return nil
 }
 
 // checkNoWriterFence refuses to reserve a fenced log for PostgreSQL, whose receivers have no token.

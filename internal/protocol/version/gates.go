@@ -36,6 +36,8 @@ const (
 	GateRestoredHolds
 	// GateSettledRequests stores the ID of a repeated request whose change was already in effect.
 	GateSettledRequests
+	// GateDurableFence makes a log's first writer fence wait until the commit set and the archive have stored it.
+	GateDurableFence
 )
 
 // Definition is a row of Gates.
@@ -70,6 +72,10 @@ var Gates = [...]Definition{
 	}},
 	GateRestoredHolds:   {Since: 2, Additions: []string{"protocol/topology.KindRestoreConsumerHolds"}},
 	GateSettledRequests: {Since: 2, Additions: []string{"protocol/topology.KindSettleRequest"}},
+	GateDurableFence: {Since: 2, Additions: []string{
+		"protocol/topology.WriterFence.first_epoch", "protocol/topology.WriterFence.awaits_archive", "protocol/topology.KindConfirmArchivedFence",
+		"protocol/wire.Holding.fence_epoch", "protocol/wire.ArchiveReport.fence_epoch",
+	}},
 	GateSavedPosition: {Since: 2, Additions: []string{
 		"protocol/wire.SavedOffset.position", "witness.savedOffset.position", "witness.logState.recorded_saved_position",
 		"protocol/topology.Evidence.recorded_saved_position",

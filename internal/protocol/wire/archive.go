@@ -184,6 +184,8 @@ type ArchiveReport struct {
 	Upload     ArchiveFailure `json:"upload,omitzero"`
 	// Epoch is that of its last finished step. Extent shows all that it has expired under earlier ones.
 	Epoch ids.Epoch `json:"epoch,omitempty"`
+	// FenceEpoch is the last topology.WriterFence.FirstEpoch that it has recorded in the store.
+	FenceEpoch ids.Epoch `json:"fence_epoch,omitempty"`
 	// IsStaging is true while it has sent several segments that await their turn, which a successor would read from disk.
 	IsStaging bool `json:"staging,omitempty"`
 	// Progress changes every few seconds while the store answers the uploader.

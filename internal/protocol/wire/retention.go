@@ -12,6 +12,8 @@ type Holding struct {
 	Epoch ids.Epoch `json:"epoch"`
 	// TrimOffset is that of Epoch.
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
+	// FenceEpoch is the topology.WriterFence.FirstEpoch of the configuration that it has stored.
+	FenceEpoch ids.Epoch `json:"fence_epoch,omitempty"`
 	// TrimPosition ends the segments that its windows have lost to a trim.
 	TrimPosition ids.Position `json:"trim_position,omitempty"`
 	// EmptyEpoch is the last in which it had no log. Between two reports with the same, it has only released log.

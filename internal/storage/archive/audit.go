@@ -49,7 +49,7 @@ type suspectCheck struct {
 
 func (u *Uploader) isAuditDue(task *Task) bool {
 	return task.ForcesAudit || !u.isSurveyed || u.branch != task.Branch.getName() || !u.description.isEqual(&task.Description) ||
-		u.hasStoredFence != task.WriterFence.IsSet ||
+		u.isFenceDue(task) ||
 		u.audit.isUrgent || len(u.audit.unchecked) > 0 || !slices.Equal(u.audit.ordered, task.Suspects) ||
 		!u.isDeferred(task) && task.Now.Sub(u.audit.auditedAt).Abs() >= task.AuditInterval
 }

@@ -104,6 +104,7 @@ type Uploader struct {
 	branch branchName
 	// hasStoredFence is the last Task.WriterFence.IsSet that was compared with the store.
 	hasStoredFence bool
+	fenceEpoch     atomic.Uint64
 	// pendingTrim waits for the log that justifies it.
 	pendingTrim pendingTrim
 	// description is the last that was compared with the store, and catalogEntry the entry that has it, if any.

@@ -38,6 +38,13 @@ func (l *Log) HasWriterFence(ctx context.Context) (bool, error) {
 	return newest.isSet, err
 }
 
+// GetFenceEpoch returns wire.ArchiveReport.FenceEpoch.
+func (u *Uploader) GetFenceEpoch() ids.Epoch { return ids.Epoch(u.fenceEpoch.Load()) }
+
+func (u *Uploader) isFenceDue(task *Task) bool {
+	return u.hasStoredFence != task.WriterFence.IsSet || task.WriterFence.AwaitsArchive && u.GetFenceEpoch() != task.WriterFence.FirstEpoch
+}
+
 // storeFence writes nothing for a takeover, since no token survives a restore.
 func (u *Uploader) storeFence(ctx context.Context, l *Log, _ Source, task *Task) error {
 	next := fenceRecord{task.WriterFence.Epoch, task.WriterFence.IsSet}
@@ -46,11 +53,14 @@ func (u *Uploader) storeFence(ctx context.Context, l *Log, _ Source, task *Task)
 		return nil
 	}
 	previous, err := l.findNewestFence(ctx)
-	if err == nil && next.isSet != previous.isSet && next.epoch > previous.epoch {
+	// An earlier record of a fence does not do, since a former uploader may yet store the lifting of that.
+	isAwaited := task.WriterFence.AwaitsArchive && previous.epoch < task.WriterFence.FirstEpoch
+	if err == nil && (next.isSet != previous.isSet || isAwaited) && next.epoch > previous.epoch {
 		err = ignoreExisting(writeDocument(ctx, l.archive.store, next.getKey(l), struct{}{}))
 	}
 	if err == nil {
 		u.hasStoredFence = next.isSet
+		u.fenceEpoch.Store(uint64(task.WriterFence.FirstEpoch))
 	}
 	return err
 }
