@@ -44,8 +44,10 @@ func (n *nodeShell) measureChargedLog() (keptBytes, chargedBytes int64) {
 		return 0, 0
 	}
 	own := n.getStatus().Copy
-	keptBytes = own.Held.Subtract(ids.NewSuffix(ids.Point{Position: min(own.PolicyStart.Position, own.OwnStart.Position, own.Saved.Position)})).CountBytes()
-	if keptBytes <= newest.Policy.SegmentBytes { // Only whole segments are released.
+	windowStart := min(own.PolicyStart.Position, own.OwnStart.Position, own.Saved.Position)
+	keptBytes = own.Held.Subtract(ids.NewSuffix(ids.Point{Position: windowStart})).CountBytes()
+	// Only whole segments are released, and that of the window's start may be from before segment_bytes was lowered.
+	if keptBytes <= newest.Policy.SegmentBytes || own.Held.GetFirst().Position >= n.log.FindSegmentStart(windowStart).Position {
 		return 0, 0
 	}
 	return keptBytes, findLargestCharge(primary.getStatus().Primary)

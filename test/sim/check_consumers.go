@@ -170,11 +170,22 @@ func (s *logSimulation) findUnfinishedConsumerWork() string {
 		slices.ContainsFunc(s.hosts, func(h *host) bool { return h.isDestroyed })
 	for _, c := range s.listHoldingConsumers(s.getNewest().Epoch) {
 		held := s.findRecordRange(c.NextOffset)
-		lacking := selectElements(members, func(h *host) bool { return len(held.Subtract(s.getCopy(h))) > 0 })
+		lacking := selectElements(members, func(h *host) bool {
+			return len(held.Subtract(s.getStoredCopy(s.getDisk(h)))) > 0 || s.hasFlipIn(h, held)
+		})
 		if len(lacking) > 0 && (len(lacking) < len(members) || !mayHaveLostLog) {
 			return fmt.Sprintf("%s lacks offset %d, which consumer %s holds", lacking[0], c.NextOffset, c.Name)
 		}
 	}
 	s.areConsumerHoldsVerified = true
 	return "the consumers are not deleted"
+}
+
+// hasFlipIn reports whether a segment of held has a flipped bit in its saved log. The file of the last one may have unused bytes after that.
+func (s *logSimulation) hasFlipIn(h *host, held ids.RangeSet) bool {
+	end := s.getNewestTimeline().getTip().getEnd().Position
+	return len(held.Intersect(s.getFlipped(h))) > 0 && slices.ContainsFunc(s.getDisk(h).flips, func(flip bitFlip) bool {
+		segment := s.findDamagedSegment(flip)
+		return len(segment.Intersect(held)) > 0 && segment.GetFirst().Position+ids.Position(flip.offset) < end
+	})
 }

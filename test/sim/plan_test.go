@@ -52,11 +52,7 @@ func runStoredPlan(t *testing.T, encoded []byte, output tracer) (failure error) 
 }
 
 // openPlanFailures has the failure of each stored plan whose bug is open. A change of timing can hide it.
-var openPlanFailures = map[string]string{
-	"TestRandomFaultsWithConsumers-1799613001.json": "the status charges no holder",
-	"TestRandomFaultsWithConsumers-1799613063.json": "lacks offset .* which consumer .* holds",
-	"TestRandomFaultsWithConsumers-48100024.json":   "the status charges no holder",
-}
+var openPlanFailures = map[string]string{}
 
 // Each of these plans has failed once.
 func TestStoredPlans(t *testing.T) {
