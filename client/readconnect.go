@@ -324,7 +324,7 @@ func (r *Reader) buildRequest() *wire.ReadRequest {
 	request := &wire.ReadRequest{
 		Log: r.client.log.getID(), From: options.From, Count: options.Count, Follow: options.Follow, MinOffset: options.MinOffset,
 		MaxLag: options.MaxLag, AllowUnconfirmed: options.AllowUnconfirmed, PreviousTerm: r.previousTerm,
-		Since: options.Since, IncludeArchive: options.IncludeArchive, PreviousCluster: r.previousCluster,
+		Since: options.Since, IncludeArchive: options.IncludeArchive, PrefersStored: options.PrefersStored, PreviousCluster: r.previousCluster,
 		AllowStale: r.hasStarted || !r.isLinearizable(), AcceptsKeepalives: true,
 	}
 	// A caller that names a node, and no offset that it must have, asks for that node's log.

@@ -33,6 +33,9 @@ type ReadOptions struct {
 	// IncludeArchive makes a read without From, After or Since start at the oldest record
 	// of the archive or of any member's history window. Those three reach such records by themselves.
 	IncludeArchive bool
+	// PrefersStored makes any other read without a start begin with the records that the node stores itself, if it has any.
+	// A node that still copies its history then needs no other node.
+	PrefersStored bool
 	// Count, if positive, ends the read after that many records.
 	Count uint64
 	// Follow waits for new records instead of ending at the saved offset.

@@ -185,3 +185,13 @@ func TestCoveredLogIsNotReleasedBeforeTheViewShowsItsRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestReadThatPrefersStoredLogNeedsNoHolder(t *testing.T) {
+	n, makeCatalog := startTrailingNode(t)
+	catalog := makeCatalog(nil)
+	n.replica = &scriptedReplica{testNode: n, editView: func(view *readview.View) { view.Catalog, view.FirstOffset = catalog, 0 }}
+	n.requireCode(wire.ReadRequest{Count: 1}, wire.CodeUnavailable)
+	var end ids.Offset
+	require.NoError(t, n.Read(t.Context(), wire.ReadRequest{Count: 1, PrefersStored: true}, callbackSink(func(data *wire.ReadData) { end = data.To })))
+	require.Equal(t, "end of the read", end, 4)
+}

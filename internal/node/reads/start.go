@@ -29,6 +29,8 @@ func (r *readStream) openCursor(ctx context.Context, request wire.ReadRequest, v
 		request.From = new(view.GetOldestStored())
 	case request.IncludeArchive:
 		err = r.findOldest(ctx, &request, view)
+	case request.PrefersStored && view.FirstOffset < view.GetStoredFirst() && view.GetStoredFirst() < view.Saved.Offset:
+		request.From = new(view.GetStoredFirst())
 	}
 	if err != nil {
 		return nil, err

@@ -128,6 +128,6 @@ func (r *Repository) PlanRegisteredTrim(ctx context.Context, b *Backup) (basebac
 		return basebackup.TrimPlan{}, err
 	}
 	offset, from := b.Reach.FirstOffset, a.GetSegmentStart(b.StartLSN)
-	recordCount := uint64(offset - min(offset, a.FirstOffset))
+	recordCount := uint64(offset - min(offset, a.RetainedOffset))
 	return basebackup.TrimPlan{Offset: offset, RecordCount: recordCount, Timeline: a.History.FindOwner(from).Timeline, LSN: from.String()}, nil
 }

@@ -48,7 +48,6 @@ func PlanTrimBefore(ctx context.Context, logClient *client.Client, source logvie
 	if err != nil {
 		return TrimPlan{}, err
 	}
-	firstOffset := a.FirstOffset // A read of earlier WAL extends the view into the archive.
 	// Recovery reads whole segments, and the first may begin on an ancestor.
 	from := a.GetSegmentStart(b.getStart().LSN)
 	needed := walformat.Position{Timeline: a.History.FindOwner(from).Timeline, LSN: from}
@@ -65,7 +64,7 @@ func PlanTrimBefore(ctx context.Context, logClient *client.Client, source logvie
 	if err != nil {
 		return TrimPlan{}, err
 	}
-	recordCount := uint64(offset - min(offset, firstOffset))
+	recordCount := uint64(offset - min(offset, a.RetainedOffset))
 	return TrimPlan{Offset: offset, RecordCount: recordCount, Timeline: needed.Timeline, LSN: needed.LSN.String()}, nil
 }
 

@@ -130,7 +130,7 @@ func CompareWAL(
 		from := max(a.GetSegmentStart(to-1), (to-1)&^(windowBytes-1))
 		if last := (walformat.Position{Timeline: source.History.FindOwner(to - 1).Timeline, LSN: to - 1}); a.IsInFirstSection(last) {
 			from = max(from, a.First.LSN)
-		} else if to < shared.LSN && last.Compare(a.First.Position) < 0 {
+		} else if to < shared.LSN && last.Compare(a.First.Position) < 0 && a.FirstOffset <= a.RetainedOffset {
 			break // Commits must not wait for another node, or for the object store.
 		}
 		stored, err := a.ReadWAL(ctx, source.History, from, to)

@@ -126,3 +126,51 @@ func TestReceiverFindsTheLogsEndWithoutItsOldestRecord(t *testing.T) {
 		require.Equal(t, "the end", a.Last.GetEnd().LSN, largeRecordStart+walformat.LSN(len(wal)))
 	}
 }
+
+// partialLog is a node that stores only the records from firstStoredOffset on, and may reach a holder of the others.
+type partialLog struct {
+	gappedLog
+	firstStoredOffset client.Offset
+	hasHolder         bool
+}
+
+type unavailableReader struct{ logview.RecordReader }
+
+func (unavailableReader) Next(context.Context) (client.Record, error) {
+	return client.Record{}, &wire.Error{Code: wire.CodeUnavailable}
+}
+
+func (l partialLog) NewReader(options client.ReadOptions) logview.RecordReader {
+	if options.From == nil && options.PrefersStored && !options.IncludeArchive {
+		options.From = &l.firstStoredOffset
+	}
+	reader := l.gappedLog.NewReader(options)
+	if !l.hasHolder && (options.From == nil || *options.From < l.firstStoredOffset) {
+		return unavailableReader{reader}
+	}
+	return reader
+}
+
+func TestViewNeedsAHolderOnlyForTheWALThatItsSourceLacks(t *testing.T) {
+	wal, records := newLargeRecordLog(3<<20 + 500<<10)
+	end := largeRecordStart + walformat.LSN(len(wal))
+	lastSegment := logtest.Database.GetSegmentStart(end)
+	for _, source := range []logview.Source{{}, {Node: "east-1", AllowStale: true}} {
+		for _, hasHolder := range []bool{false, true} {
+			view, err := logview.OpenViewOf(t.Context(), partialLog{records, client.Offset(len(records) / 2), hasHolder}, source)
+			require.NoError(t, err)
+			if !source.AllowStale {
+				require.Equal(t, "RetainedOffset", view.RetainedOffset, 0)
+			}
+			actual, err := view.ReadWAL(t.Context(), view.History, lastSegment, end)
+			require.NoError(t, err)
+			require.Equal(t, "the last segment is equal", bytes.Equal(actual, wal[lastSegment-largeRecordStart:]), true)
+			if actual, err = view.ReadWAL(t.Context(), view.History, largeRecordStart, end); hasHolder {
+				require.NoError(t, err)
+				require.Equal(t, "all WAL is equal", bytes.Equal(actual, wal), true)
+			} else {
+				require.ErrorIs(t, err, &wire.Error{Code: wire.CodeUnavailable})
+			}
+		}
+	}
+}

@@ -118,6 +118,14 @@ func (a *View) extendStart(ctx context.Context) error {
 	return nil
 }
 
+// includeOffset extends the view until it starts at or before offset, with the errors of extendStart.
+func (a *View) includeOffset(ctx context.Context, offset client.Offset) (err error) {
+	for err == nil && offset < a.FirstOffset {
+		err = a.extendStart(ctx)
+	}
+	return err
+}
+
 // findHolder returns the name of a node of the source that serves the record at offset.
 func (a *View) findHolder(ctx context.Context, offset client.Offset) (string, error) {
 	reader := a.newReader(&offset, 1)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
@@ -28,8 +29,10 @@ func (a *View) FindHistory(ctx context.Context, timeline walformat.Timeline) (wa
 		if last.Timeline != timeline || err != nil && FindGapEnd(err) == 0 { // Any of its sections has the history.
 			return nil, err
 		}
-		if last.SectionOffset < a.FirstOffset {
+		if err := a.includeOffset(ctx, last.SectionOffset); errors.Is(err, client.ErrReleased) {
 			return nil, fmt.Errorf("the history of timeline %d %w", timeline, ErrReleasedWAL)
+		} else if err != nil {
+			return nil, err
 		}
 		section, err := a.readChunk(ctx, last.SectionOffset)
 		if err != nil {

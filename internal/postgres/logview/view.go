@@ -40,6 +40,8 @@ type View struct {
 	// First is the chunk at FirstOffset, and last is the last one before EndOffset.
 	First, Last            Chunk
 	FirstOffset, EndOffset client.Offset
+	// RetainedOffset is FirstOffset at the opening, or the primary's first offset if the source stores less than that.
+	RetainedOffset client.Offset
 	// EndCursor identifies the record before EndOffset. It is zero if the view has read no such record.
 	EndCursor client.Cursor
 	Fence     Fence
@@ -54,6 +56,8 @@ type View struct {
 	// IsCutOff is true if the log goes on after a gap or a start-over, so that this end is no end of a recovery.
 	IsCutOff bool
 	probes   *probeCache
+	// prefersStored is that of the reads without a start.
+	prefersStored bool
 	// sourceEnd is the saved offset of the source when the archive was opened. OnLag, if set, is called for each later record that it supplies.
 	sourceEnd client.Offset
 	OnLag     func()
@@ -81,6 +85,7 @@ func OpenSuffix(ctx context.Context, log LogReader, bounds client.Bounds, firstS
 	if firstStoredOffset > bounds.FirstOffset {
 		a := &View{Log: log, probes: &probeCache{}, EndOffset: bounds.SavedOffset, IsSuffix: true}
 		if a.First, a.FirstOffset, err = a.readNextChunk(ctx, firstStoredOffset); err == nil {
+			a.RetainedOffset = a.FirstOffset
 			return a.readEnd(ctx)
 		} else if !errors.Is(err, ErrEmptyLog) {
 			return nil, err
@@ -99,14 +104,14 @@ func (a *View) readEnd(ctx context.Context) (*View, error) {
 	if a.Fence, a.TailState = end.fence, end.state; a.Fence.Timeline < a.Last.Timeline {
 		a.Fence = Fence{} // The receiver moved to a later timeline before the fence was saved.
 	}
-	for a.Database = a.Last.Database; a.Last.SectionOffset < a.FirstOffset && (!a.IsSuffix || a.Last.Timeline > 1); {
-		if a.IsSuffix {
+	if a.Database = a.Last.Database; a.IsSuffix {
+		if a.Last.SectionOffset < a.FirstOffset && a.Last.Timeline > 1 {
 			return a, ErrNoWholeSection
-		} else if err := a.extendStart(ctx); errors.Is(err, client.ErrReleased) {
-			return a, ErrNoWholeSection
-		} else if err != nil {
-			return nil, err
 		}
+	} else if err := a.includeOffset(ctx, a.Last.SectionOffset); errors.Is(err, client.ErrReleased) {
+		return a, ErrNoWholeSection
+	} else if err != nil {
+		return nil, err
 	}
 	var section Chunk
 	if a.Last.Timeline > 1 { // Timeline 1 has no history.
@@ -118,6 +123,8 @@ func (a *View) readEnd(ctx context.Context) (*View, error) {
 	return a, err
 }
 
+// findBounds starts the view at the records that a node stores itself, since it may reach no holder of the others.
+// A search extends the view once it needs them.
 func (a *View) findBounds(ctx context.Context) error {
 	var bounds client.Bounds
 	var err error
@@ -129,23 +136,40 @@ func (a *View) findBounds(ctx context.Context) error {
 			return ErrEmptyLog
 		}
 	}
-	// The node, not the primary, knows the first offset: it may keep more.
+	start, err := a.findStart(ctx, bounds, true)
+	if errors.Is(err, ErrEmptyLog) && start > bounds.FirstOffset {
+		a.FirstOffset = bounds.FirstOffset
+		start, err = a.findStart(ctx, bounds, false)
+	}
+	if a.RetainedOffset = a.FirstOffset; !a.source.AllowStale && start > bounds.FirstOffset {
+		a.RetainedOffset = bounds.FirstOffset
+	}
+	return err
+}
+
+// findStart sets the view's first chunk, and returns the offset of the source's first record, or 0 if that cannot be read.
+// The node, not the primary, knows that offset: it may keep more.
+func (a *View) findStart(ctx context.Context, bounds client.Bounds, prefersStored bool) (client.Offset, error) {
+	a.prefersStored = prefersStored
 	reader := a.newReader(nil, 1)
 	defer reader.Close()
 	record, err := reader.Next(ctx)
 	if errors.Is(err, io.EOF) {
-		return ErrEmptyLog
+		return 0, ErrEmptyLog
 	} else if a.sourceEnd = reader.GetSavedOffset(); a.source.AllowStale {
 		a.EndOffset = a.sourceEnd
 	}
 	if err != nil {
-		return a.findFirstChunk(ctx, record, err)
+		return 0, a.findFirstChunk(ctx, record, err)
+	} else if prefersStored && record.Offset >= a.EndOffset {
+		return record.Offset, ErrEmptyLog
 	}
-	// A log of other records is refused at once, instead of being searched for WAL.
-	if _, err := ParseChunk(record); err != nil && !a.source.AllowStale && record.Offset >= bounds.FirstOffset {
-		return err
+	// A log of other records is refused at once, instead of being searched for WAL. A stray record after its start tells nothing.
+	isFirst := record.Offset == bounds.FirstOffset || record.Offset > bounds.FirstOffset && !prefersStored
+	if _, err := ParseChunk(record); err != nil && !a.source.AllowStale && isFirst {
+		return record.Offset, err
 	}
-	return a.findFirstChunk(ctx, record, nil)
+	return record.Offset, a.findFirstChunk(ctx, record, nil)
 }
 
 // findFirstChunk starts the archive at the first chunk of a section from the result of a read on.
@@ -186,7 +210,7 @@ func (a *View) newReader(from *client.Offset, count uint64) RecordReader {
 func (a *View) getReadOptions(from *client.Offset, count uint64) client.ReadOptions {
 	options := client.ReadOptions{
 		From: from, Count: count, Node: a.source.Node, Site: a.source.Site,
-		AllowUnconfirmed: a.source.AllowStale, Timeout: a.source.Timeout,
+		AllowUnconfirmed: a.source.AllowStale, Timeout: a.source.Timeout, PrefersStored: a.prefersStored,
 	}
 	if a.EndOffset > 0 {
 		// The records are known to exist, and following spares confirming that again.

@@ -26,6 +26,8 @@ const (
 	GateCoverage
 	// GateReaderOverride is a field of a read, which an older node ignores, and a temporary file. Both are written at any version.
 	GateReaderOverride
+	// GateStoredStart is a field of a read, which an older node ignores. It is written at any version.
+	GateStoredStart
 	// GateAppliedOffsets lets an override revert the trims and dropped holds that its appointee has not applied.
 	GateAppliedOffsets
 	// GateSavedPosition makes the witnesses record the saved position of a log with consumers.
@@ -65,6 +67,8 @@ var Gates = [...]Definition{
 	}},
 
 	GateReaderOverride: {Since: 2, Additions: []string{"protocol/wire.ReadRequest.forced_term", "storage/vfs.readProbeName"}},
+
+	GateStoredStart: {Since: 2, Additions: []string{"protocol/wire.ReadRequest.prefers_stored"}},
 
 	GateAppliedOffsets: {Since: 2, Additions: []string{
 		"protocol/topology.ReleaseOffsets.known", "protocol/topology.ReleaseOffsets.trim", "protocol/topology.ReleaseOffsets.consumer_floor",

@@ -23,6 +23,8 @@ type ReadRequest struct {
 	Since time.Time `json:"since,omitzero"`
 	// IncludeArchive makes a read without From or Since start at the oldest offset of the archive or of any member.
 	IncludeArchive bool `json:"include_archive,omitempty"`
+	// PrefersStored makes any other read without From or Since start at the node's own records, if it has any.
+	PrefersStored bool `json:"prefers_stored,omitempty"`
 	// Count, if positive, ends the stream after that many records.
 	Count  uint64 `json:"count,omitempty"`
 	Follow bool   `json:"follow,omitempty"`
