@@ -340,7 +340,7 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 		Description: archive.Describe(configuration), Epoch: configuration.Epoch,
 		Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
 		Saved:  local.Saved, Absent: local.Absent, Unowed: configuration.Baseline.Absent,
-		StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
+		StartOffset: configuration.Archive.StartOffset, InitialOffset: configuration.Archive.InitialOffset, ForcedTerm: configuration.ForcedTerm,
 		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(),
 		NodeTrimOffset: local.TrimOffset, EndOffset: local.EndOffset,
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),

@@ -12,8 +12,9 @@ import (
 
 type archiveSample struct {
 	*wire.ArchiveStatus
-	extent *wire.ArchiveExtent
-	policy topology.ArchivePolicy
+	extent  *wire.ArchiveExtent
+	policy  topology.ArchivePolicy
+	archive *topology.Archive
 }
 
 var archiveGauges = newGaugeGroup(nil, []gauge[archiveSample]{
@@ -32,7 +33,7 @@ var archiveGauges = newGaugeGroup(nil, []gauge[archiveSample]{
 	{"archive_second_uploader", "1 if another process has lately stored segments before the elected uploader.",
 		func(s archiveSample) float64 { return convertBool(s.HasSecondUploader) }},
 	{"archive_gap_timestamp_seconds", "When the latest gap was recorded, or 0.",
-		func(s archiveSample) float64 { return convertGapTime(s.extent.Gap) }},
+		func(s archiveSample) float64 { return convertEventTime(s.extent.FindGivenUp(s.archive)) }},
 	{"archive_fork_timestamp_seconds", "Time of the newest archived log that the latest override gave up, or 0.",
 		func(s archiveSample) float64 { return convertEventTime(s.extent.Fork) }},
 })
@@ -42,14 +43,6 @@ var archiveFaultGauges = newGaugeGroup([]string{"fault"}, []gauge[bool]{
 })
 
 const expiryFault wire.ArchiveFault = "expiry"
-
-// convertGapTime ignores the log before the archive's start.
-func convertGapTime(gap *wire.ArchiveRange) float64 {
-	if gap != nil && gap.First.Position == 0 {
-		return 0
-	}
-	return convertEventTime(gap)
-}
 
 func convertEventTime(event *wire.ArchiveRange) float64 {
 	if event == nil {
@@ -81,7 +74,7 @@ func collectArchive(output chan<- prometheus.Metric, status *wire.NodeStatus, co
 	}
 	if status.Primary != nil && status.Primary.Archive != nil {
 		view := status.Primary.Archive
-		archiveGauges.collect(output, archiveSample{view, cmp.Or(view.Extent, new(wire.ArchiveExtent)), configuration.Policy.Archive})
+		archiveGauges.collect(output, archiveSample{view, cmp.Or(view.Extent, new(wire.ArchiveExtent)), configuration.Policy.Archive, &configuration.Archive})
 	}
 	collectBackups(output, status, configuration)
 	isPresent := findArchiveFaults(status)

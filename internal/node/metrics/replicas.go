@@ -199,7 +199,7 @@ func (s *problemSet) addReplica(sample *replicaSample, now time.Time) {
 		extent := cmp.Or(archive.Extent, new(wire.ArchiveExtent))
 		add("archive_slow", severityWarning, archive.Lag > sample.configuration.Policy.Archive.GetLagLimit())
 		add("archive_second_uploader", severityWarning, archive.HasSecondUploader)
-		add("archive_gap", severityCritical, isRecent(convertGapTime(extent.Gap)))
+		add("archive_gap", severityCritical, isRecent(convertEventTime(extent.FindGivenUp(&sample.configuration.Archive))))
 		add("archive_fork", severityWarning, isRecent(convertEventTime(extent.Fork)))
 	}
 	s.addMembers(sample)

@@ -163,7 +163,7 @@ func (l *findingList) diagnoseArchive(status *Status) {
 		return
 	}
 	l.diagnoseObjects(view.Extent, status.listUploadableLog())
-	if gap := view.Extent.Gap; gap != nil && gap.First.Position > 0 && status.Time.Sub(gap.Time) < archiveEventAge {
+	if gap := view.Extent.FindGivenUp(&status.Configuration.Archive); gap != nil && status.Time.Sub(gap.Time) < archiveEventAge {
 		l.add(SeverityWarning, "archive_gap", "", "offsets %d to %d were given up while the archive lacked them, and nothing can be restored across them; take a new base backup",
 			gap.First.Offset, gap.End.Offset-1)
 	}

@@ -56,7 +56,6 @@ var logRules = map[Kind]rule[Configuration]{
 	KindRequestSwitchover: {OriginOperator, requestSwitchover},
 	KindDrainNode:         {OriginOperator, drainNode},
 	KindSetDatabase:       {OriginOperator, setDatabase},
-	KindSkipArchive:       {OriginOperator, skipArchive},
 	KindTrustOffsets:      {OriginOperator, trustOffsets},
 
 	KindSetCommitSet:        {OriginPrimary, setCommitSet},
@@ -64,7 +63,6 @@ var logRules = map[Kind]rule[Configuration]{
 	KindRejoin:              {OriginPrimary, rejoinMember},
 	KindSetLogKind:          {OriginPrimary, setLogKind},
 	KindConfirmArchive:      {OriginPrimary, confirmArchive},
-	KindDropArchiveHold:     {OriginPrimary, skipArchive},
 	KindReplaceArchive:      {OriginPrimary, finishArchiveChange},
 	KindCancelArchiveChange: {OriginPrimary, cancelArchiveChange},
 	KindFinishRemoval:       {OriginPrimary, finishRemoval},
@@ -91,6 +89,9 @@ var logRules = map[Kind]rule[Configuration]{
 
 // viewRules also read or edit the cluster's record.
 var viewRules = map[Kind]rule[View]{
+	KindSkipArchive:     {OriginOperator, skipArchive},
+	KindDropArchiveHold: {OriginPrimary, skipArchive},
+
 	KindCreateLog:     {OriginOperator, func(c *View, _ Change) error { return Refuse("log %s already exists", c.GetName()) }},
 	KindSetPlacement:  {OriginOperator, setPlacement},
 	KindRebalance:     {OriginOperator, requestRebalance},

@@ -53,6 +53,8 @@ type Archive struct {
 	ID ArchiveID `json:"id,omitempty"`
 	// StartOffset is the offset before which no log is held for the archive.
 	StartOffset ids.Offset `json:"start_offset,omitempty"`
+	// InitialOffset is StartOffset before the first release, and nil until then.
+	InitialOffset *ids.Offset `json:"initial_offset,omitempty"`
 	// Released is the log that was given up as far as the archive lacks it, until the store has that log or a record of its gap.
 	// ReleaseEpoch last added to it. Like Suspected, it is immutable.
 	Released     ids.RangeSet `json:"released,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 type ArchiveRelease struct {
 	Offset ids.Offset   `json:"offset"`
 	Ranges ids.RangeSet `json:"ranges,omitempty"`
+	// InitialOffset is that of Archive.
+	InitialOffset *ids.Offset `json:"-"`
 }
 
 // ReleaseBasis identifies the log and the archive that the ranges of a release refer to.
@@ -32,7 +35,14 @@ func (c *Configuration) GetReleaseBasis() ReleaseBasis {
 }
 
 // GetRelease returns the releases that the store may have no record of.
-func (a *Archive) GetRelease() ArchiveRelease { return ArchiveRelease{a.StartOffset, a.Released} }
+func (a *Archive) GetRelease() ArchiveRelease {
+	return ArchiveRelease{a.StartOffset, a.Released, a.InitialOffset}
+}
+
+// IsGivenUp is false for the gap that only stands for the log before the archive's start.
+func (r ArchiveRelease) IsGivenUp(gap ids.Range) bool {
+	return gap.First.Position > 0 || r.InitialOffset != nil && gap.End.Offset > *r.InitialOffset
+}
 
 // SelectGaps returns the part of holes, which is log that the archive lacks, that is given up. Any other is a loss.
 func (r ArchiveRelease) SelectGaps(holes ids.RangeSet) ids.RangeSet {
@@ -57,7 +67,7 @@ func confirmArchive(c *Configuration, change Change) error {
 	return c.releaseArchive(change)
 }
 
-func skipArchive(c *Configuration, change Change) error {
+func skipArchive(c *View, change Change) error {
 	previous := c.Archive
 	switch {
 	case c.Policy.Archive.URL == "":
@@ -76,6 +86,9 @@ func skipArchive(c *Configuration, change Change) error {
 	if next := &c.Archive; next.StartOffset == previous.StartOffset && slices.Equal(next.Released, previous.Released) &&
 		slices.Equal(next.Suspected, previous.Suspected) {
 		return ErrAlreadyDone
+	}
+	if previous.InitialOffset == nil && version.GateArchiveInitialOffset.IsOpen(c.GetActiveVersion()) {
+		c.Archive.InitialOffset = new(previous.StartOffset)
 	}
 	return nil
 }
@@ -111,4 +124,7 @@ func setArchiveSuspects(c *Configuration, change Change) error {
 func (a *Archive) truncate(end ids.Point) {
 	reused := ids.NewSuffix(end)
 	a.StartOffset, a.Released, a.Suspected = min(a.StartOffset, end.Offset), a.Released.Subtract(reused), a.Suspected.Subtract(reused)
+	if a.InitialOffset != nil {
+		a.InitialOffset = new(min(*a.InitialOffset, end.Offset))
+	}
 }

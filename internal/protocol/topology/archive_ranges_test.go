@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // makeArchiveRanges takes the first offset and the end of each range. A record has 10 bytes.
@@ -34,7 +35,7 @@ func TestOverrideKeepsTheArchivesRangesBeforeItsFork(t *testing.T) {
 }
 
 func TestPendingReleasesAreBounded(t *testing.T) {
-	configuration := &Configuration{Policy: Policy{Archive: ArchivePolicy{URL: "s3://bucket"}}}
+	configuration := &View{Configuration: Configuration{Policy: Policy{Archive: ArchivePolicy{URL: "s3://bucket"}}}}
 	release := func(index ids.Offset) error {
 		return skipArchive(configuration, Change{Kind: KindSkipArchive, Offset: 1000, Lost: makeArchiveRanges(2*index, 2*index+1)})
 	}
@@ -50,11 +51,11 @@ func TestReleaseIsRefusedForAnotherLogOrArchive(t *testing.T) {
 	change := Change{Kind: KindSkipArchive, Offset: 20, Lost: makeArchiveRanges(10, 20), ReleaseBasis: new(configuration.GetReleaseBasis())}
 	overridden, replaced := configuration.clone(), configuration.clone()
 	overridden.forceTerm(0)
-	require.ErrorContains(t, skipArchive(overridden, change), "before the override of term 4")
+	require.ErrorContains(t, skipArchive(NewView(new(Cluster), overridden), change), "before the override of term 4")
 	replaced.replaceArchive("s3://other")
-	require.ErrorContains(t, skipArchive(replaced, change), "before epoch 6 changed archive_url")
+	require.ErrorContains(t, skipArchive(NewView(new(Cluster), replaced), change), "before epoch 6 changed archive_url")
 	configuration.Epoch, configuration.Term = 6, 6
-	require.NoError(t, skipArchive(configuration, change))
+	require.NoError(t, skipArchive(NewView(new(Cluster), configuration), change))
 }
 
 func TestOnlyReleasedHolesBeforeTheOffsetAreGaps(t *testing.T) {
@@ -63,4 +64,21 @@ func TestOnlyReleasedHolesBeforeTheOffsetAreGaps(t *testing.T) {
 	holes := makeArchiveRanges(20, 30)
 	holes[0].End.Position += 5
 	require.Equal(t, "gap that ends with a segment without a record", release.SelectGaps(holes), holes)
+}
+
+func TestFirstReleaseRecordsTheArchivesStart(t *testing.T) {
+	for active, isRecorded := range map[version.Cluster]bool{1: false, 2: true} {
+		configuration := NewView(&Cluster{ActiveVersion: active}, &Configuration{Policy: Policy{Archive: ArchivePolicy{URL: "s3://bucket"}}})
+		isGivenUp := func(end ids.Offset) bool {
+			return configuration.Archive.GetRelease().IsGivenUp(makeArchiveRanges(0, end)[0])
+		}
+		require.NoError(t, confirmArchive(&configuration.Configuration, Change{Value: "id", Offset: 10, Lost: makeArchiveRanges(0, 10)}))
+		require.Equal(t, "gap before the start is given up", isGivenUp(10), false)
+		for _, end := range []ids.Offset{20, 30} {
+			require.NoError(t, skipArchive(configuration, Change{Kind: KindSkipArchive, Offset: end, Lost: makeArchiveRanges(end-10, end)}))
+		}
+		require.Equal(t, "gaps up to 10 and 20 are given up", []bool{isGivenUp(10), isGivenUp(20)}, []bool{false, isRecorded})
+		configuration.Archive.truncate(makeArchiveRanges(0, 5).GetEnd())
+		require.Equal(t, "gap beyond an override is given up", isGivenUp(10), isRecorded)
+	}
 }

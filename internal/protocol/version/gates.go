@@ -28,6 +28,8 @@ const (
 	GateReaderOverride
 	// GateStoredStart is a field of a read, which an older node ignores. It is written at any version.
 	GateStoredStart
+	// GateArchiveInitialOffset tells a release of the archive's first log from the log before its start.
+	GateArchiveInitialOffset
 	// GateAppliedOffsets lets an override revert the trims and dropped holds that its appointee has not applied.
 	GateAppliedOffsets
 	// GateSavedPosition makes the witnesses record the saved position of a log with consumers.
@@ -68,7 +70,8 @@ var Gates = [...]Definition{
 
 	GateReaderOverride: {Since: 2, Additions: []string{"protocol/wire.ReadRequest.forced_term", "storage/vfs.readProbeName"}},
 
-	GateStoredStart: {Since: 2, Additions: []string{"protocol/wire.ReadRequest.prefers_stored"}},
+	GateStoredStart:          {Since: 2, Additions: []string{"protocol/wire.ReadRequest.prefers_stored"}},
+	GateArchiveInitialOffset: {Since: 2, Additions: []string{"protocol/topology.Archive.initial_offset"}},
 
 	GateAppliedOffsets: {Since: 2, Additions: []string{
 		"protocol/topology.ReleaseOffsets.known", "protocol/topology.ReleaseOffsets.trim", "protocol/topology.ReleaseOffsets.consumer_floor",

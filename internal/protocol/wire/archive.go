@@ -38,8 +38,7 @@ type ArchiveExtent struct {
 	Inherited ids.RangeSet `json:"inherited,omitempty"`
 	// IsPartial is true until the first listing has ended. The sets may then omit old log.
 	IsPartial bool `json:"partial,omitempty"`
-	// Gap is the latest log that was released without being archived. If it begins
-	// at position 0, that log precedes the archive.
+	// Gap is the latest log that was released without being archived, or that precedes the archive; see FindGivenUp.
 	Gap *ArchiveRange `json:"gap,omitempty"`
 	// Fork is archived log that the latest override gave up.
 	Fork *ArchiveRange `json:"fork,omitempty"`
@@ -66,6 +65,14 @@ func (e *ArchiveExtent) GetUnreadable() ids.RangeSet {
 	return e.Missing.Union(e.Damaged).Union(e.Cold).Union(e.Unchecked)
 }
 
+// FindGivenUp returns Gap, or nil if that log precedes the start of archive.
+func (e *ArchiveExtent) FindGivenUp(archive *topology.Archive) *ArchiveRange {
+	if e.Gap == nil || !archive.GetRelease().IsGivenUp(ids.Range{First: e.Gap.First, End: e.Gap.End}) {
+		return nil
+	}
+	return e.Gap
+}
+
 // ApplyRelease returns the extent in which the log that release gives up is a gap, although the store may have no record of it.
 // It returns e, which may be nil, if nothing changes.
 func (e *ArchiveExtent) ApplyRelease(now time.Time, release topology.ArchiveRelease) *ArchiveExtent {
@@ -78,7 +85,7 @@ func (e *ArchiveExtent) ApplyRelease(now time.Time, release topology.ArchiveRele
 	}
 	next := *e
 	next.Missing, next.Damaged, next.Refused = e.Missing.Subtract(gaps), e.Damaged.Subtract(gaps), e.Refused.Subtract(gaps)
-	if last := gaps[len(gaps)-1]; e.Gap == nil || last.First.Position > 0 {
+	if last := gaps[len(gaps)-1]; e.Gap == nil || release.IsGivenUp(last) {
 		next.Gap = &ArchiveRange{First: last.First, End: last.End, Time: now.UTC()}
 	}
 	return &next

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -285,4 +286,31 @@ func TestVerifyKnowsAReleaseThatTheStoreHasNotRecorded(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "problems", check.Problems, []wire.ArchiveProblem{{First: 4, End: 6, Reason: "the objects are missing"}})
 	require.Equal(t, "gap count", len(check.Gaps), 2)
+}
+
+func TestGapAtTheStartIsReportedUnlessItPrecedesTheArchive(t *testing.T) {
+	for name, test := range map[string]struct {
+		initialOffset    *ids.Offset
+		expectedGapCount int
+	}{
+		"no release":                      {nil, 0},
+		"release of the first log":        {new(ids.Offset(0)), 1},
+		"release that continues the gap":  {new(ids.Offset(2)), 1},
+		"release of log that is uploaded": {new(ids.Offset(4)), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, uploader := newFixture(t, new(MemoryStore)), new(Uploader)
+			f.appendSegments(8, 1, 10)
+			require.NoError(t, f.log.Flush())
+			f.release(4)
+			f.commitRelease(6)
+			f.task.InitialOffset = test.initialOffset
+			f.upload(uploader)
+			gap := uploader.GetExtent().FindGivenUp(&topology.Archive{InitialOffset: test.initialOffset})
+			require.Equal(t, "the gap is reported", gap != nil, test.expectedGapCount > 0)
+			check, err := f.getArchivedLog().WithRelease(f.task.getRelease()).Verify(t.Context(), nil, 0, func() bool { return false })
+			require.NoError(t, err)
+			require.Equal(t, "gaps that Verify names", len(check.Gaps), test.expectedGapCount)
+		})
+	}
 }

@@ -45,10 +45,11 @@ type Task struct {
 	Unavailable ids.RangeSet
 	// Unowed is log that was released before the windows that now cover it were set.
 	Unowed ids.RangeSet
-	// StartOffset, Released and ReleaseEpoch are those of topology.Archive.
-	StartOffset  ids.Offset
-	Released     ids.RangeSet
-	ReleaseEpoch ids.Epoch
+	// StartOffset, InitialOffset, Released and ReleaseEpoch are those of topology.Archive.
+	InitialOffset *ids.Offset
+	StartOffset   ids.Offset
+	Released      ids.RangeSet
+	ReleaseEpoch  ids.Epoch
 	// NodeTrimOffset is a trim that the local log, which ends at EndOffset, justifies. Only that of Branch hides archived records.
 	NodeTrimOffset, EndOffset ids.Offset
 	// WriterFence is that of the configuration.
@@ -74,7 +75,7 @@ type Task struct {
 }
 
 func (t *Task) getRelease() topology.ArchiveRelease {
-	return topology.ArchiveRelease{Offset: t.StartOffset, Ranges: t.Released}
+	return topology.ArchiveRelease{Offset: t.StartOffset, Ranges: t.Released, InitialOffset: t.InitialOffset}
 }
 
 // listLocalRanges returns the finished segments that source has intact. Until the checkpoint after
@@ -270,7 +271,7 @@ func (u *Uploader) shrinkGaps(ctx context.Context, l *Log, source Source, task *
 	}
 	canceledCount := len(u.cancellations)
 	for _, gap := range slices.Clone(u.gaps) {
-		filled := u.findFilled(gap)
+		filled := u.findFilled(gap, task.getRelease())
 		if len(filled) == 0 {
 			continue
 		}
@@ -296,10 +297,12 @@ func (u *Uploader) shrinkGaps(ctx context.Context, l *Log, source Source, task *
 
 // findFilled returns the readable log in gap. Each range has a record, so that what remains of gap gets other keys.
 // An inherited object counts only once it is copied, since the markers of its ancestor are not inherited.
-func (u *Uploader) findFilled(gap Gap) ids.RangeSet {
+func (u *Uploader) findFilled(gap Gap, release topology.ArchiveRelease) ids.RangeSet {
 	filled := gap.getRanges().Intersect(u.getReadable()).Subtract(u.audit.unchecked).Subtract(u.inherited).SelectRecords()
 	if gap.From.Position == 0 { // The log before the archive's start stays one gap, since any other counts as given up.
-		return slices.DeleteFunc(filled, func(r ids.Range) bool { return r.End.Position < gap.To.Position })
+		return slices.DeleteFunc(filled, func(r ids.Range) bool {
+			return r.End.Position < gap.To.Position && !release.IsGivenUp(ids.Range{End: r.End})
+		})
 	}
 	return filled
 }
@@ -329,7 +332,7 @@ func (u *Uploader) publishExtent(source SegmentFinder, task *Task) {
 	}
 	var givenUp ids.RangeSet
 	for _, gap := range u.gaps {
-		if gap.From.Position > 0 { // The log before the archive's start was never claimed.
+		if task.getRelease().IsGivenUp(ids.Range{First: gap.From, End: gap.To}) {
 			givenUp = givenUp.Union(gap.getRanges().Subtract(extent.Ranges))
 		}
 	}

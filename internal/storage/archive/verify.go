@@ -112,7 +112,7 @@ func (l *Log) addHole(check *wire.ArchiveCheck, claim *Claim, previous, next *Se
 		if gap.End.Position <= claim.Expired.Position {
 			reason = "expired"
 		}
-		if previous != nil {
+		if previous != nil || l.release.IsGivenUp(gap) {
 			check.Gaps = append(check.Gaps, wire.ArchiveProblem{First: gap.First.Offset, End: gap.End.Offset, Reason: reason})
 		}
 	}
