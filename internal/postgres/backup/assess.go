@@ -54,7 +54,7 @@ func (r *Repository) newAssessor(ctx context.Context) (*assessor, error) {
 			if !r.HasCluster() || reach.needsArchive {
 				reach.view, err = r.OpenGeneration(ctx, generation)
 			} else if reach.view, err = r.OpenClusterWAL(ctx); err == nil { // The nodes come first, since they release only what is archived.
-				reach.stored = []ids.Range{{First: ids.Point{Offset: reach.view.FirstOffset}, End: ids.Point{Offset: reach.view.EndOffset}}}
+				reach.stored = []ids.Range{{First: ids.Point{Offset: reach.view.RetainedOffset}, End: ids.Point{Offset: reach.view.EndOffset}}}
 			}
 			if err != nil {
 				return reach, err
