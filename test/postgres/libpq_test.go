@@ -185,6 +185,8 @@ func TestPostgresLogsInWithRareFilesThatPsqlAccepts(t *testing.T) {
 	f, home := newLoginFixture(t), t.TempDir()
 	f.presentChain(f.root.issue("database", x509.Certificate{}))
 	trustedRoot := runOpenSSL(t, f.root.formatCertificate(), "x509", "-addtrust", "serverAuth", "-trustout")
+	f.runCases(t, loginCase{name: "trusted certificate", dsn: "sslmode=verify-ca", files: homeFiles{rootPath: trustedRoot}, expected: withTLS})
+	trustedRoot = runOpenSSL(t, trustedRoot, "x509", "-addreject", "clientAuth", "-trustout")
 	require.NoError(t, os.WriteFile(filepath.Join(home, "root"), []byte(trustedRoot), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(home, ".pg_service.conf"), []byte("[clinic] # comment\n"), 0o600))
 	t.Setenv("HOME", home)

@@ -5,6 +5,7 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/asn1"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -25,6 +26,7 @@ const (
 
 var (
 	commonNameID      = asn1.ObjectIdentifier{2, 5, 4, 3}
+	serverAuthID      = asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 3, 1}
 	netscapeTypeID    = asn1.ObjectIdentifier{2, 16, 840, 1, 113730, 1, 1}
 	domainNamePattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)+$`)
 )
@@ -63,7 +65,7 @@ func (p parameters) loadTrustStore() (*trustStore, error) {
 		return nil, fmt.Errorf("sslrootcert %s has no certificate in PEM form", path)
 	}
 	for _, block := range blocks {
-		certificate, err := x509.ParseCertificate(block.Bytes)
+		certificate, err := parseAuthority(block)
 		switch {
 		case err != nil && strings.HasSuffix(block.Type, "CERTIFICATE"):
 			store.skippedBlock = fmt.Sprintf("%s has a %s that is not supported (%v)", path, block.Type, err)
@@ -77,6 +79,32 @@ func (p parameters) loadTrustStore() (*trustStore, error) {
 	}
 	store.revocations, err = p.loadRevocationLists(blocks)
 	return store, err
+}
+
+// parseAuthority also takes the form of `openssl x509 -trustout`, if its settings mean what a plain certificate does.
+func parseAuthority(block *pem.Block) (*x509.Certificate, error) {
+	if block.Type != "TRUSTED CERTIFICATE" {
+		return x509.ParseCertificate(block.Bytes)
+	}
+	var encoded asn1.RawValue
+	var settings struct {
+		Trusted  []asn1.ObjectIdentifier `asn1:"optional"`
+		Rejected []asn1.ObjectIdentifier `asn1:"optional,tag:0"`
+	}
+	rest, err := asn1.Unmarshal(block.Bytes, &encoded)
+	if err == nil && len(rest) > 0 {
+		_, err = asn1.Unmarshal(rest, &settings)
+	}
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := x509.ParseCertificate(encoded.FullBytes)
+	isPlain := len(settings.Trusted) == 0 || err == nil && bytes.Equal(certificate.RawIssuer, certificate.RawSubject) &&
+		slices.ContainsFunc(settings.Trusted, serverAuthID.Equal)
+	if err == nil && (!isPlain || len(settings.Rejected) > 0) {
+		return nil, errors.New("only a self-signed one can have trust settings, which must include serverAuth and reject nothing")
+	}
+	return certificate, err
 }
 
 // verifyChain checks the certificates that the server sent, but not their names.
