@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/backoff"
@@ -148,7 +149,7 @@ func (c *cluster) lookUpLog(log *boundLog) (isFinal bool, err error) {
 	}
 	search.awaitAnswers(lookupTimeout, func() bool { return search.newest != nil && search.hasOnlySilentServers() })
 	switch {
-	case search.newest != nil && !search.isConfirmed && search.isNewestDeleted(view.Witnesses):
+	case search.newest != nil && !search.isConfirmed && search.isNewestDeleted():
 		return false, errors.New("the last log of that name was deleted, and only a quorum of witnesses can say whether it has a successor")
 	case search.newest != nil:
 		log.LearnConfiguration(time.Now(), search.newest)
@@ -240,17 +241,21 @@ func (s *logSearch) awaitAnswers(timeout time.Duration, isComplete func() bool) 
 	}
 }
 
-// isNewestDeleted reports whether a witness that lacks the name knows that newest was deleted. It may instead have missed the creation.
-func (s *logSearch) isNewestDeleted(witnesses []Endpoint) bool {
+// isNewestDeleted reports whether a server that lacks the name knows that newest was deleted. It may instead never have had it.
+func (s *logSearch) isNewestDeleted() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	return slices.ContainsFunc(s.lackingServers, func(server Endpoint) bool {
-		if !slices.Contains(witnesses, server) {
-			return false
-		}
-		_, err := s.cluster.fetchLogWithQuery(ctx, s.log, server, fmt.Sprintf("?log_id=%d", s.newest.Log))
-		return errors.Is(err, ErrLogDeleted)
-	})
+	var isDeleted atomic.Bool
+	var requests sync.WaitGroup
+	for _, server := range s.lackingServers {
+		requests.Go(func() {
+			if _, err := s.cluster.fetchLogWithQuery(ctx, s.log, server, fmt.Sprintf("?log_id=%d", s.newest.Log)); errors.Is(err, ErrLogDeleted) {
+				isDeleted.Store(true)
+			}
+		})
+	}
+	requests.Wait()
+	return isDeleted.Load()
 }
 
 func (s *logSearch) applyAnswer(answer logAnswer) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -107,6 +108,11 @@ func (h *Host) ListFailedReplicas() []wire.ReplicaFailure {
 		return *failures
 	}
 	return nil
+}
+
+// HasDeleted reports whether the host has deleted a replica because log was deleted. It remembers topology.MaxLogCount removals.
+func (h *Host) HasDeleted(log ids.LogID) bool {
+	return queryReplica(h.GetDefaultReplica(), func(time.Time) bool { return h.hostCore.HasDeleted(log) })
 }
 
 // SubscribeToReplicas returns a channel that is closed when a replica next opens or closes.

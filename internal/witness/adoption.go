@@ -156,10 +156,14 @@ func (c *Core) resolveNameConflict(adopted *adoption, proposal *batch) *adoption
 	return (&adoption{base: other, record: other.Configuration, summary: "found a later log of this name"}).rename()
 }
 
+// rename also fences the log's writers. They know it by its ID, and would go on appending where no reader of the name looks.
 func (a *adoption) rename() *adoption {
 	if !a.record.IsDeleted {
 		a.record.Name, a.isEdited = topology.FormatOldLogName(a.record.Name, a.record.Log), true
 		a.summary += "; renamed this log to " + a.record.Name
+		if !a.record.HasDatabase() {
+			a.record.WriterFence = topology.WriterFence{IsSet: true, Epoch: a.record.Epoch + 1}
+		}
 	}
 	return a
 }

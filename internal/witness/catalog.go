@@ -6,10 +6,11 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// maxDeletedLogs bounds catalog.DeletedLogs. A host that returns on an old disk with a log that was deleted earlier keeps its files.
+// maxDeletedLogs bounds catalog.DeletedLogs, but for pending deletions. A host that returns on an old disk with a log that was deleted earlier keeps its files.
 const maxDeletedLogs = topology.MaxLogCount
 
 // catalog is the part of the replicated state that holds the logs. Only putLog changes a record, and it maintains the indexes.
@@ -43,7 +44,7 @@ type deletedLog struct {
 	Log             ids.LogID     `json:"log"`
 	Name            string        `json:"name"`
 	CreationRequest ids.RequestID `json:"creation_request_id,omitempty"`
-	// CommitSet names the nodes of the last one.
+	// CommitSet names the nodes of the last one that are still in the cluster. It is empty once one has confirmed the deletion.
 	CommitSet []string `json:"commit_set,omitempty"`
 	// Entry is that of the deletion.
 	Entry topology.HistoryEntry `json:"entry"`
@@ -68,6 +69,7 @@ func (s *state) buildIndexes() {
 	}
 	for _, deleted := range s.DeletedLogs {
 		s.indexDeletedLog(deleted)
+		s.migrateCommitSet(deleted)
 	}
 }
 
@@ -152,7 +154,8 @@ func (s *state) putLog(record *topology.Configuration, entry topology.HistoryEnt
 			s.countHistory(log, -1)
 		}
 		s.deleteLog(&deletedLog{
-			Log: record.Log, Name: record.Name, CreationRequest: log.CreationRequest, CommitSet: record.ListCommitSetNames(), Entry: entry,
+			Log: record.Log, Name: record.Name, CreationRequest: log.CreationRequest, Entry: entry,
+			CommitSet: slices.DeleteFunc(record.ListCommitSetNames(), s.isFormerNode),
 		})
 		return
 	}
@@ -165,8 +168,14 @@ func (s *state) deleteLog(deleted *deletedLog) {
 	delete(s.Logs, deleted.Log)
 	s.DeletedLogs, s.DeletionIndex = append(s.DeletedLogs, deleted), s.index
 	s.indexDeletedLog(deleted)
-	if len(s.DeletedLogs) > maxDeletedLogs {
-		oldest := s.DeletedLogs[0]
+	keepsPending := version.GateLogIdentity.IsOpen(s.Cluster.GetActiveVersion())
+	for len(s.DeletedLogs) > maxDeletedLogs {
+		index := slices.IndexFunc(s.DeletedLogs[:len(s.DeletedLogs)-1], func(old *deletedLog) bool { return !keepsPending || len(old.CommitSet) == 0 })
+		if index < 0 {
+			return
+		}
+		oldest := s.DeletedLogs[index]
+		copy(s.DeletedLogs[1:], s.DeletedLogs[:index])
 		s.DeletedLogs = s.DeletedLogs[1:]
 		delete(s.deleted, oldest.Log)
 		if s.deletedByName[oldest.Name] == oldest {
@@ -214,12 +223,27 @@ func (s *state) dropRemovals(acknowledgements []acknowledgement) {
 		for _, removal := range acknowledged.Removals {
 			if s.Removals[acknowledged.Node][removal.Log] == removal {
 				s.dropRemoval(acknowledged.Node, removal.Log)
+				if deleted := s.deleted[removal.Log]; deleted != nil && slices.Contains(deleted.CommitSet, acknowledged.Node) {
+					deleted.CommitSet = nil
+				}
 			}
 		}
 	}
 }
 
+func (s *state) isFormerNode(name string) bool { return s.Cluster.FindNode(name) == nil }
+
 func (s *state) dropFormerNodes() {
-	maps.DeleteFunc(s.Recovery.Reports, func(name string, _ nodeReport) bool { return s.Cluster.FindNode(name) == nil })
-	maps.DeleteFunc(s.Removals, func(name string, _ map[ids.LogID]wire.Removal) bool { return s.Cluster.FindNode(name) == nil })
+	maps.DeleteFunc(s.Recovery.Reports, func(name string, _ nodeReport) bool { return s.isFormerNode(name) })
+	for name, removals := range s.Removals {
+		if !s.isFormerNode(name) {
+			continue
+		}
+		delete(s.Removals, name)
+		for log := range removals {
+			if deleted := s.deleted[log]; deleted != nil {
+				deleted.CommitSet = slices.DeleteFunc(slices.Clone(deleted.CommitSet), s.isFormerNode)
+			}
+		}
+	}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -23,23 +25,36 @@ const (
 // checkPendingDeletion returns an error that matches ErrUnavailable if the commit set of deleted, which may be nil, can still save an append.
 // A node that has left the cluster cannot acknowledge, and so does not count.
 func (s *state) checkPendingDeletion(deleted *deletedLog) error {
-	if deleted == nil {
-		return nil
-	}
-	var unaware []string
-	for _, name := range deleted.CommitSet {
-		if _, isPending := s.Removals[name][deleted.Log]; isPending {
-			unaware = append(unaware, name)
-		} else if s.Cluster.FindNode(name) != nil {
-			return nil
-		}
-	}
-	if len(unaware) == 0 {
+	if deleted == nil || len(deleted.CommitSet) == 0 {
 		return nil
 	}
 	return &pendingDeletionError{outcome: ErrUnavailable, message: fmt.Sprintf(
 		"the deletion of log %s is committed, but none of %s has confirmed it, so they may still acknowledge appends; "+
-			"start or reconnect one of them, or remove them all from the cluster", deleted.Name, strings.Join(unaware, ", "))}
+			"start or reconnect one of them, or remove them all from the cluster", deleted.Name, strings.Join(deleted.CommitSet, ", "))}
+}
+
+// migrateCommitSet follows the decoding of a snapshot. 0.4.0 kept the whole commit set, and showed a confirmation only by a missing tombstone.
+func (s *state) migrateCommitSet(deleted *deletedLog) {
+	deleted.CommitSet = slices.DeleteFunc(deleted.CommitSet, s.isFormerNode)
+	if slices.ContainsFunc(deleted.CommitSet, func(name string) bool { return s.Removals[name][deleted.Log] == wire.Removal{} }) {
+		deleted.CommitSet = nil
+	}
+}
+
+// mayBeForgotten reports whether a node's replica of log may be of a deletion that the state no longer has, and so shows no lost epoch.
+func (s *state) mayBeForgotten(log ids.LogID) bool {
+	return s.Logs[log] == nil && len(s.DeletedLogs) >= maxDeletedLogs && !s.hasLoss()
+}
+
+// isForgotten is true if the log of entry also precedes a deletion that the state has, so that no rollback can have lost its creation.
+// It takes the median deletion, which leaves the clocks the time of thousands of others to differ by.
+func (s *state) isForgotten(node string, entry wire.SurveyEntry) bool {
+	if !s.mayBeForgotten(entry.Log) {
+		return false
+	}
+	median := s.DeletedLogs[len(s.DeletedLogs)/2].Entry.Change
+	return s.Removals[node][entry.Log].IsDeleted ||
+		median.Kind == topology.KindDeleteLog && !entry.CreatedAt.IsZero() && entry.CreatedAt.Before(median.Time)
 }
 
 // HasDeleted reports whether this witness, which may have no quorum, knows that log was deleted and takes no append.

@@ -37,6 +37,9 @@ func (c *Core) checkNodeEpoch(cause halt) {
 func (c *Core) checkNodeEpochs(name string, knownEpochs wire.Epochs) {
 	var first *halt
 	for log, epoch := range knownEpochs {
+		if c.replica.mayBeForgotten(log) { // A rollback starts a survey, whose entries tell the two apart.
+			continue
+		}
 		if cause := (halt{Log: log, Node: name, Epoch: epoch}); (first == nil || log < first.Log) && c.replica.mergeHalt(cause) != nil {
 			first = new(cause)
 		}

@@ -402,29 +402,39 @@ func TestNameOfALogOnUnreportedNodesIsNeitherDeniedNorReused(t *testing.T) {
 	require.Equal(t, "its holders", c.listHolders(lost.Log), remoteNodes)
 }
 
-func TestRestartProvesNoNameUnusedWhileTwoNodesAreUnreported(t *testing.T) {
+func TestRestartProvesNoNameUnusedWhileANodeIsUnreported(t *testing.T) {
 	t.Parallel()
-	c, _ := newClusterWithCreatedLogs(t, 0)
-	restoreImages := c.saveWitnessImages()
-	c.createPlacedLog("remote", "east=1,west=1")
-	c.blockLinks(remoteNodes, c.witnesses)
-	restoreImages()
-	c.runFor(3 * time.Second)
-	_, err := c.submitRequest("w3", newCreation("remote"))
-	require.ErrorContains(t, err, "start, reconnect or remove east-1, west-1")
-	c.requireWait("")
-	c.commitJSON("w3", allowDataLossJSON)
-	c.createPlacedLog("remote", "main=2")
+	for _, silent := range [][]string{remoteNodes, remoteNodes[:1]} {
+		c, _ := newClusterWithCreatedLogs(t, 0)
+		restoreImages := c.saveWitnessImages()
+		request := newCreation("remote")
+		request.Change.Placement, _ = topology.ParseReplicas(map[int]string{1: "east=1", 2: "east=1,west=1"}[len(silent)])
+		request.Change.Settings = []topology.Setting{{Key: "sync_standbys", Value: fmt.Sprint(len(silent) - 1)}}
+		c.requireDone(request)
+		c.runFor(time.Second)
+		c.blockLinks(silent, c.witnesses)
+		restoreImages()
+		c.runFor(3 * time.Second)
+		_, err := c.submitRequest("w3", newCreation("remote"))
+		require.ErrorContains(t, err, "start, reconnect or remove "+strings.Join(silent, ", "))
+		c.requireWait("")
+		c.commitJSON("w3", allowDataLossJSON)
+		c.createPlacedLog("remote", "main=2")
+	}
 }
 
-func TestOneStoppedNodeDelaysNoLogAfterAPowerCut(t *testing.T) {
+func TestOneStoppedNodeDelaysOnlyCreationsAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	c, _ := newClusterWithCreatedLogs(t, 3)
 	applyToNames(c.names, c.killHost)
 	applyToNames(slices.Concat(c.witnesses, mainNodes, remoteNodes[:1]), c.startHost)
 	c.waitUntilLogsAreHealthy(5 * time.Second)
-	c.createPlacedLog("orders", "main=2")
+	_, err := c.submitRequest("w3", newCreation("orders"))
+	require.ErrorIs(t, err, ErrUnavailable)
 	require.Equal(t, "the forced term", c.requireChange("log-0").ForcedTerm, 0)
+	c.startHost(remoteNodes[1])
+	c.runFor(3 * time.Second)
+	c.createPlacedLog("orders", "main=2")
 }
 
 func TestLostDeletionIsRepeatedUnlessTheLogHasGoneOnSaving(t *testing.T) {
@@ -511,6 +521,7 @@ func TestLaterOfTwoLogsWithOneNameKeepsIt(t *testing.T) {
 		require.Equal(t, "the log with the name", c.findRecord("orders").Log, later.Log)
 		renamed := c.hosts["east-1"].node.replicas[earlier.Log].configuration
 		require.Equal(t, "the name of the earlier log on its node", renamed.Name, fmt.Sprintf("orders.old-%d", earlier.Log))
+		require.Equal(t, "whether it admits its writers", renamed.WriterFence.Admits(ids.WriterToken{}), false)
 		c.requireWait("")
 	}
 	longest := &adoption{record: topology.Configuration{Name: strings.Repeat("a", 63), Log: 1 << 53}}

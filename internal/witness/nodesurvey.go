@@ -134,7 +134,7 @@ func (c *Core) handleSurveyPage(from wire.Endpoint, page *wire.SurveyPage) {
 	update := &surveyUpdate{}
 	for _, entry := range page.Entries {
 		cause := newSurveyedHalt(from.Name, entry)
-		if c.replica.mergeHalt(cause) != nil {
+		if c.replica.mergeHalt(cause) != nil && !c.replica.isForgotten(from.Name, entry) {
 			update.Halts = append(update.Halts, cause)
 		}
 		if survey.includesRecords {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ type recoveryState struct {
 	SettledIndex uint64 `json:"settled_index,omitempty"`
 	// AllowsDataLoss is true once an operator has given up what the nodes that are unreported since LossIndex know.
 	AllowsDataLoss bool `json:"allows_data_loss,omitempty"`
-	// MayLackLogs is true from a restart while the unreported nodes could have a whole log with a synchronous standby.
+	// MayLackLogs is true from a restart until every node has reported, since a log without a synchronous standby may be on one alone.
 	MayLackLogs bool `json:"may_lack_logs,omitempty"`
 	// Reports holds the latest complete report of each node.
 	Reports map[string]nodeReport `json:"reports,omitempty"`
@@ -259,7 +260,11 @@ func (s *state) observeTransition(next *transition) {
 // reviewRecovery runs after each entry. It ends a loss once every node has reported and every lost record is back.
 func (s *state) reviewRecovery() {
 	recovery := &s.Recovery
-	recovery.MayLackLogs = recovery.MayLackLogs && len(s.listUnreportedNodes(recovery.RestartIndex)) > 1
+	toleratedCount := 1
+	if version.GateLogIdentity.IsOpen(s.Cluster.GetActiveVersion()) {
+		toleratedCount = 0
+	}
+	recovery.MayLackLogs = recovery.MayLackLogs && len(s.listUnreportedNodes(recovery.RestartIndex)) > toleratedCount
 	if !s.hasLoss() || s.Halt != nil || len(s.listUnreportedNodes(recovery.LossIndex)) > 0 {
 		return
 	}

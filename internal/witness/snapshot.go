@@ -25,7 +25,12 @@ func (s *state) capture() (*state, error) {
 	rest.Logs, rest.DeletedLogs = nil, nil
 	captured := &state{index: s.index, term: s.term}
 	err := json.Unmarshal(encodeJSON(&rest), captured)
-	captured.Logs, captured.DeletedLogs = make(map[ids.LogID]*logState, len(s.Logs)), slices.Clip(s.DeletedLogs)
+	captured.Logs, captured.DeletedLogs = make(map[ids.LogID]*logState, len(s.Logs)), slices.Clone(s.DeletedLogs)
+	for index, deleted := range s.DeletedLogs {
+		if len(deleted.CommitSet) > 0 { // Only a pending deletion changes.
+			captured.DeletedLogs[index] = new(*deleted)
+		}
+	}
 	for id, log := range s.Logs {
 		captured.Logs[id] = new(*log)
 	}

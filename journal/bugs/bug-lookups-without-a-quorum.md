@@ -2,7 +2,7 @@
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| A new handle read a deleted log from a node that was cut off, although a running witness knew of the deletion. | The lookup took any record of the name over any number of answers that lacked it. | It asks each witness that lacks the name about the record's ID, and keeps retrying if one has deleted it. | `access.TestOneWitnessKeepsANewHandleFromADeletedLog` |
+| A new handle read a deleted log from a node that was cut off, although a running witness knew of the deletion. | The lookup took any record of the name over any number of answers that lacked it. | It asks each witness that lacks the name about the record's ID, and keeps retrying if one has deleted it. | `access.TestOneWitnessOrNodeKeepsANewHandleFromADeletedLog` |
 | One node that lacked a new grant made a lookup fail for good as forbidden, while the log's replicas were down. | The servers that accepted the certificate were counted by a code that the fetch had already converted, so the count stayed 0. | They are counted by the converted error. | `client.TestWithoutAQuorumOneStaleNodeDoesNotForbidALog` |
 | With every witness down, `status --log`, `log list` and `check` failed for a certificate without a right on `default`, and advised granting it. | The commands learn the cluster's processes from the status of `default`, which nodes refuse to such a certificate. | After that refusal they fetch the membership, which every client may see. | `access.TestTeamMonitorsItsLogsWithoutWitnesses` |
 

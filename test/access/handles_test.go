@@ -121,7 +121,7 @@ func TestHandlesBindCloneAndCloseWhileTheWitnessesRestart(t *testing.T) {
 	}
 }
 
-func TestOneWitnessKeepsANewHandleFromADeletedLog(t *testing.T) {
+func TestOneWitnessOrNodeKeepsANewHandleFromADeletedLog(t *testing.T) {
 	cluster := startCluster(t)
 	status := cluster.ForLog("lab-a").AwaitHealthy()
 	commitSet := status.Configuration.ListCommitSetNames()
@@ -134,17 +134,20 @@ func TestOneWitnessKeepsANewHandleFromADeletedLog(t *testing.T) {
 		code, _ := operator.sendRequest(http.MethodGet, "witness-3", pinnedPath)
 		return code == http.StatusGone
 	})
-	cluster.Must(cluster.Kill("witness-1", "witness-2"))
-
-	shared := cluster.NewClient()
-	handle := shared.Log("lab-a")
-	require.WaitUntil(t, clustertest.Timeout, "a lookup has found the deleted log", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-		defer cancel()
-		_, err := handle.GetLogID(ctx)
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		return strings.Contains(err.Error(), "was deleted")
-	})
-	_, err := shared.Log("pharmacy").GetLogID(cluster.NewContext())
-	require.NoError(t, err)
+	for _, killed := range [][]string{{"witness-1", "witness-2"}, {"witness-3"}} {
+		cluster.Must(cluster.Kill(killed...))
+		shared := cluster.NewClient()
+		handle := shared.Log("lab-a")
+		require.WaitUntil(t, clustertest.Timeout, "a lookup has found the deleted log", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			defer cancel()
+			_, err := handle.GetLogID(ctx)
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			return strings.Contains(err.Error(), "was deleted")
+		})
+		_, err := shared.Log("pharmacy").GetLogID(cluster.NewContext())
+		require.NoError(t, err)
+	}
+	isReported := func() bool { return strings.Contains(operator.run("status --log lab-a").Stderr, "was deleted") }
+	require.WaitUntil(t, clustertest.Timeout, "status has found the deleted log", isReported)
 }

@@ -71,6 +71,9 @@ func (p *pastRemovals) supersedes(record *topology.Configuration) bool {
 	return p.byLog[record.Log].Epoch >= record.Epoch
 }
 
+// HasDeleted reports whether the host remembers the deletion of log.
+func (c *Core) HasDeleted(log ids.LogID) bool { return c.getSurveyEntry(log).IsDeleted }
+
 func (c *Core) answerSurvey(from wire.Endpoint, survey *wire.Survey) {
 	logs := slices.AppendSeq(slices.Collect(maps.Keys(c.slots)), maps.Keys(c.pastRemovals.byLog))
 	slices.Sort(logs)

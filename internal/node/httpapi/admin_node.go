@@ -40,8 +40,7 @@ func (a *hostAPI) findConfiguration(_ context.Context, selector logSelector, isL
 	return nil, nil
 }
 
-// hasDeleted is false, since a node keeps no tombstone.
-func (a *hostAPI) hasDeleted(ids.LogID) bool { return false }
+func (a *hostAPI) hasDeleted(log ids.LogID) bool { return a.host.HasDeleted(log) }
 
 func (a *hostAPI) describeSelf(ctx context.Context, selector logSelector, status *admin.ProcessStatus) {
 	node := findReplica(a.host, selector)

@@ -52,6 +52,7 @@ func (n *fakeNode) FindReplicaByName(name string) *fakeNode {
 func (n *fakeNode) ListReplicas() []*fakeNode {
 	return []*fakeNode{n}
 }
+func (n *fakeNode) HasDeleted(ids.LogID) bool                 { return false }
 func (n *fakeNode) ListFailedReplicas() []wire.ReplicaFailure { return nil }
 func (n *fakeNode) GetLogID() ids.LogID                       { return ids.DefaultLog }
 

@@ -47,6 +47,7 @@ type Host[Replica any] interface {
 	FindReplicaByName(name string) Replica
 	ListReplicas() []Replica
 	ListFailedReplicas() []wire.ReplicaFailure
+	HasDeleted(ids.LogID) bool
 }
 
 type comparableNode interface {

@@ -178,6 +178,12 @@ func (c *Client) surveyLog(ctx context.Context, cluster *topology.View) (*topolo
 		})
 	}
 	requests.Wait()
+	var lacking []wire.Endpoint
+	for index, endpoint := range endpoints {
+		if failures[index] == nil && found[index] == nil {
+			lacking = append(lacking, endpoint)
+		}
+	}
 	found = slices.DeleteFunc(found, func(configuration *topology.View) bool { return configuration == nil })
 	switch refused := slices.IndexFunc(failures, IsForbidden); {
 	case len(found) == 0 && refused >= 0:
@@ -186,8 +192,17 @@ func (c *Client) surveyLog(ctx context.Context, cluster *topology.View) (*topolo
 		return nil, fmt.Errorf("no reachable process has a log named %q, and the witnesses cannot say whether it exists", c.logName)
 	case slices.ContainsFunc(found, func(other *topology.View) bool { return other.Log != found[0].Log }):
 		return nil, fmt.Errorf("the processes have different logs named %q, and the witnesses cannot say which one was deleted", c.logName)
+	case c.ForLogID(c.logName, found[0].Log).isKnownDeleted(ctx, lacking):
+		return nil, fmt.Errorf("the last log named %q was deleted, and the witnesses cannot say whether it has a successor", c.logName)
 	}
 	return slices.MaxFunc(found, func(left, right *topology.View) int { return cmp.Compare(left.Epoch, right.Epoch) }), nil
+}
+
+// isKnownDeleted reports whether one of endpoints remembers the deletion of the client's log, whose ID is known.
+func (c *Client) isKnownDeleted(ctx context.Context, endpoints []wire.Endpoint) bool {
+	return slices.ContainsFunc(endpoints, func(endpoint wire.Endpoint) bool {
+		return WasLogDeleted(c.callProcess(ctx, c.ReplyTimeout, endpoint, c.getLogPath(PathConfiguration), nil, &reportedView{}))
+	})
 }
 
 // checkLogExists returns an error if the witnesses confirm that the log of status is deleted. One that lacks it may only be behind.

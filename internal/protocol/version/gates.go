@@ -42,6 +42,9 @@ const (
 	GateSettledRequests
 	// GateDurableFence makes a log's first writer fence wait until the commit set and the archive have stored it.
 	GateDurableFence
+	// GateLogIdentity keeps a name taken while any node may have its log: after a restart of the witnesses, and during a pending deletion.
+	// Its field is one of a report, and is written at any version.
+	GateLogIdentity
 )
 
 // Definition is a row of Gates.
@@ -55,7 +58,7 @@ type Definition struct {
 // Gates is the only table of gates.
 var Gates = [...]Definition{
 	GateBackupDescriptorCopy: {Since: 2, Additions: []string{"postgres/backup.descriptorCopyName"}},
-	GateImplicitGrants:       {Since: 2},
+	GateLogIdentity:          {Since: 2, Additions: []string{"protocol/wire.SurveyEntry.created_at"}},
 
 	GateRehearsalAck:           {Since: rehearsalVersion},
 	GateRehearsalConfiguration: {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalConfiguration.rehearsal_epoch"}},

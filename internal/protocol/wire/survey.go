@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -36,6 +38,8 @@ type SurveyEntry struct {
 	Epoch      ids.Epoch `json:"epoch"`
 	ForcedTerm ids.Term  `json:"forced_term,omitempty"`
 	IsAdoption bool      `json:"is_adoption,omitempty"`
+	// CreatedAt is that of the record.
+	CreatedAt time.Time `json:"created_at,omitzero"`
 	// IsRemoved is true if Epoch is that of a Removal for which the host deleted its replica. IsDeleted is that field of it.
 	IsRemoved bool `json:"removed,omitempty"`
 	IsDeleted bool `json:"deleted,omitempty"`
@@ -47,6 +51,7 @@ type SurveyEntry struct {
 func NewSurveyEntry(record *topology.Configuration) SurveyEntry {
 	return SurveyEntry{
 		Log: record.Log, Name: record.Name, Epoch: record.Epoch, ForcedTerm: record.ForcedTerm, IsAdoption: record.IsAdoption, Record: record,
+		CreatedAt: record.CreatedAt,
 	}
 }
 
