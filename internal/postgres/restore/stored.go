@@ -142,6 +142,7 @@ func RecoverStoredBackup(
 func RunDrill(
 	ctx context.Context, logClient *client.Client, fetch Fetch, b *backup.Backup, parent string, options RecoveryOptions,
 ) (_ Recovery, err error) {
+	removeAbandonedDrills(parent)
 	var space unix.Statfs_t
 	if err := unix.Statfs(parent, &space); err != nil {
 		return Recovery{}, &os.PathError{Op: "statfs", Path: parent, Err: err}
@@ -151,10 +152,12 @@ func RunDrill(
 		return Recovery{}, fmt.Errorf("%s has %s free, and the drill needs twice the backup's %s; pass another --directory",
 			parent, units.FormatBytes(freeBytes), units.FormatBytes(b.ByteCount))
 	}
-	if options.DataDirectory, err = os.MkdirTemp(parent, "epochlog-drill-"); err != nil {
+	lock, err := createDrillDirectory(parent)
+	if err != nil {
 		return Recovery{}, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(options.DataDirectory)) }()
+	options.DataDirectory = getDrillDirectory(lock)
+	defer func() { err = errors.Join(err, removeDrillDirectory(lock)) }()
 	if !b.Reach.IsLogEnd {
 		options.Target = backup.Target{LSN: b.EndLSN, Timeline: b.Timeline}
 	}
