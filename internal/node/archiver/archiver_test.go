@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -197,5 +198,22 @@ func TestSegmentAgeIsAnUpperBound(t *testing.T) {
 		now := time.Unix(int64(second), 0)
 		age.observe(now, newPoint(test.checkpoint), ids.Offset(test.end))
 		require.Equal(t, fmt.Sprint("age at second ", second), now.Sub(age.emptyAt), time.Duration(test.expectedSeconds)*time.Second)
+	}
+}
+
+func TestUploaderWaitsForTheEpochOfItsElection(t *testing.T) {
+	store, worker, now := new(archive.MemoryStore), NewWorker(slog.New(slog.DiscardHandler)), time.Unix(1e6, 0)
+	access := &archive.Access{Lifetime: t.Context(), GenerateID: rand.Text, OpenStore: func(string) (archive.Store, error) { return store, nil }}
+	configuration := &topology.Configuration{Cluster: "cluster", LogKind: topology.LogKindRecords}
+	for _, job := range worker.TakeJobs(now, &Local{Configuration: configuration}) {
+		job.Complete(now, job.Run(access))
+	}
+	configuration.Archive.ID = worker.GetReport().ID
+	worker.Follow(record.TermHistory{{Term: 1}})
+	worker.HandleOrder(&wire.ArchiveOrder{Assignment: 1, Epoch: 5})
+	worker.HandleOrder(&wire.ArchiveOrder{Assignment: 1, Epoch: 9}) // A later epoch must not stop an uploader that reaches no witness.
+	for _, configuration.Epoch = range []ids.Epoch{4, 5} {
+		worker.TakeJobs(now, &Local{Configuration: configuration})
+		require.Equal(t, fmt.Sprint("whether it uploads in epoch ", configuration.Epoch), worker.uploader != nil, configuration.Epoch == 5)
 	}
 }

@@ -54,6 +54,8 @@ type Worker struct {
 	// order is the primary's latest, and terms its history.
 	order wire.ArchiveOrder
 	terms record.TermHistory
+	// electionEpoch is the primary's at the first order of the assignment. An older record may lack archive_key.
+	electionEpoch ids.Epoch
 	// handle is nil until the identity has been read, and uploader unless the node is elected.
 	handle   *archive.Archive
 	uploader *archive.Uploader
@@ -113,6 +115,9 @@ func (w *Worker) Follow(terms record.TermHistory) { w.terms, w.order.Assignment 
 // HandleOrder takes the primary's order. It holds without a link too, since what is saved stays saved.
 func (w *Worker) HandleOrder(order *wire.ArchiveOrder) {
 	if order.Generation == w.report.Generation {
+		if order.Assignment != w.order.Assignment {
+			w.electionEpoch = order.Epoch
+		}
 		if w.order = *order; order.Assignment != w.report.Assignment {
 			w.stopUploader()
 		}
@@ -260,7 +265,8 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 		jobs = append(jobs, w.startCheck(local, isStale, &queues.checks))
 	}
 	handle := w.getArchive(configuration)
-	canUpload := w.order.Assignment != 0 && handle != nil && len(w.terms) > 0 && configuration.LogKind != topology.LogKindUnknown
+	canUpload := w.order.Assignment != 0 && handle != nil && len(w.terms) > 0 && configuration.LogKind != topology.LogKindUnknown &&
+		configuration.Epoch >= w.electionEpoch
 	if canUpload && w.uploader == nil && !w.isUploading {
 		w.uploader, w.uploadAt, w.lossCount = archive.NewUploader(w.order.Extent), time.Time{}, 0
 		w.report.Assignment, w.report.Epoch, w.report.Upload = w.order.Assignment, 0, wire.ArchiveFailure{}

@@ -26,7 +26,14 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 	logs []ArchivedLog,
 ) (*Cluster, error) {
 	described := *description
+	isKeyKnown := described.Policy.Archive.KeyID != ""
 	if first := logs[0]; first.Entry.Log == ids.DefaultLog {
+		stored, err := first.readDescription(ctx)
+		if err != nil {
+			return nil, &LogError{first.Entry, err}
+		} else if stored != nil && !isKeyKnown {
+			described.Policy.Archive.KeyID, isKeyKnown = stored.Policy.Archive.KeyID, true
+		}
 		if err := adaptPolicy(&described.Policy, first); err != nil {
 			return nil, err
 		}
@@ -54,6 +61,10 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 				return err
 			}
 			r.stores[node.Name] = &nodeStore{Store: store}
+		}
+		if taken, newest := described.Policy.Archive.KeyID, findNewestKey(logs); !isKeyKnown && taken != newest {
+			r.addWarning("the archive has no settings of the log default, so it and new logs get archive_key %s of its last segment, "+
+				"although later objects have %s; to use that, set archive_key in the topology", taken, newest)
 		}
 		return r.restoreLogs(ctx, logs)
 	}, directory, rootsPEM)
@@ -118,7 +129,7 @@ func (r *restorer) restoreLogs(ctx context.Context, logs []ArchivedLog) (err err
 	group.SetLimit(MaxConcurrentLogs)
 	for index, log := range logs {
 		group.Go(func() error {
-			if err := r.continueLog(ctx, firstRecords[index], log.Snapshot); err != nil {
+			if err := r.continueLog(ctx, firstRecords[index], log); err != nil {
 				return &LogError{log.Entry, err}
 			}
 			return nil
@@ -143,7 +154,7 @@ func (r *restorer) addWarning(format string, values ...any) {
 
 // createLog gives the log its ID, name, policy and placement, as far as the archive has them and the new nodes permit.
 func (r *restorer) createLog(ctx context.Context, planner *placement.Planner, log ArchivedLog) (*topology.View, error) {
-	description, err := log.ReadDescription(ctx)
+	description, err := log.readDescription(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -180,8 +191,9 @@ func (r *restorer) createLog(ctx context.Context, planner *placement.Planner, lo
 	return topology.CreateLog(&r.Genesis.Cluster, template, change)
 }
 
-// continueLog makes first, the record of a new log, continue snapshot, and writes the last segment to its replicas.
-func (r *restorer) continueLog(ctx context.Context, first *topology.View, snapshot *archive.Snapshot) error {
+// continueLog makes first, the record of a new log, continue log, and writes the last segment to its replicas.
+func (r *restorer) continueLog(ctx context.Context, first *topology.View, log ArchivedLog) error {
+	snapshot, latest := log.Snapshot, log.getLatest()
 	continuation, err := snapshot.Continue(ctx, time.Now())
 	if err != nil {
 		return err
@@ -189,7 +201,7 @@ func (r *restorer) continueLog(ctx context.Context, first *topology.View, snapsh
 	first.Epoch, first.LogKind = ids.Epoch(continuation.Term), cmp.Or(snapshot.Branch.Kind, first.LogKind)
 	// The archive does not say whether an override had replaced its last record, so an offset cannot stand for that record either.
 	first.ReusedOffset = new(max(snapshot.Last.End.Offset, 1) - 1)
-	if isFenced, err := snapshot.HasWriterFence(ctx); err != nil {
+	if isFenced, err := latest.HasWriterFence(ctx); err != nil {
 		return err
 	} else if isFenced && first.LogKind != topology.LogKindPostgres {
 		first.WriterFence = topology.WriterFence{IsSet: true, Epoch: first.Epoch}
@@ -197,7 +209,7 @@ func (r *restorer) continueLog(ctx context.Context, first *topology.View, snapsh
 	if !snapshot.HasSegment() {
 		return nil
 	}
-	trimOffset := min(snapshot.Branch.TrimOffset, snapshot.Last.End.Offset)
+	trimOffset := min(max(snapshot.Branch.TrimOffset, latest.Branch.TrimOffset), snapshot.Last.End.Offset)
 	firstOffset, err := snapshot.FindFirstClaimed(ctx, trimOffset)
 	if err != nil {
 		return err

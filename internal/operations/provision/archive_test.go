@@ -66,7 +66,7 @@ func TestRestoredClusterInheritsTheCursorsFromBeforeAChangeOfArchive(t *testing.
 		ID: "id", FormerAncestors: []topology.Ancestor{{Cluster: "first", End: ids.Point{Position: 500, Offset: 4}}, {Cluster: "second", End: ids.Point{Position: 1 << 20, Offset: 20}}},
 	}}
 	restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil,
-		[]ArchivedLog{{archiveHourlyLog(t, store, lost), "s3://bucket"}})
+		[]ArchivedLog{{Snapshot: archiveHourlyLog(t, store, lost), URL: "s3://bucket"}})
 	require.NoError(t, err)
 	for cluster, end := range map[ids.ClusterID]ids.Offset{"first": 4, "second": 10} {
 		require.Equal(t, fmt.Sprintf("whether offsets %d and %d end log of %s", end, end+1, cluster),
@@ -81,7 +81,7 @@ func TestRestoredClusterCountsTheLastArchivedOffsetAsReused(t *testing.T) {
 	require.NoError(t, err)
 	snapshot := archiveHourlyLog(t, store, &topology.Configuration{Cluster: "lost", Archive: topology.Archive{ID: "id"}, ReusedOffset: new(ids.Offset(4))})
 	restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil,
-		[]ArchivedLog{{snapshot, "s3://bucket"}})
+		[]ArchivedLog{{Snapshot: snapshot, URL: "s3://bucket"}})
 	require.NoError(t, err)
 	require.Equal(t, "MayHaveReused of the last offset", restored.Genesis.MayHaveReused(snapshot.Last.End.Offset-1), true)
 }
@@ -91,7 +91,7 @@ func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
 	description := loadSample(t)
 	description.Policy.History = topology.HistoryWindow{Age: 150 * time.Minute}
 	restored, err := InitFromArchive(t.Context(), description, filepath.Join(t.TempDir(), "cluster"), nil,
-		[]ArchivedLog{{snapshot, "s3://bucket"}})
+		[]ArchivedLog{{Snapshot: snapshot, URL: "s3://bucket"}})
 	require.NoError(t, err)
 
 	genesis := restored.Genesis
@@ -174,4 +174,39 @@ func TestEveryStoreMustLeadToTheSameCluster(t *testing.T) {
 	logs, _, err := SelectLogs(t.Context(), selection)
 	require.NoError(t, err)
 	require.Equal(t, "the count of logs", len(logs), 2)
+}
+
+func TestRestoredDefaultLogHasItsLastKeyStoreAndFence(t *testing.T) {
+	const retiredKey, presentKey = "1111111111111111", "2222222222222222"
+	for _, hasCaughtUp := range []bool{true, false} {
+		lost, log := &topology.Configuration{Cluster: "lost", Policy: loadSample(t).Policy}, openHourlyLog(t, 3)
+		urls := []string{"file://" + t.TempDir(), "file://" + t.TempDir()}
+		for index, url := range urls {
+			store, err := archive.OpenStore(url, archive.StoreOptions{})
+			require.NoError(t, err)
+			lost.Epoch = ids.Epoch(5 + index)
+			opened, err := archive.Create(t.Context(), store, archive.Identity{ID: "id", Cluster: "lost", Epoch: lost.Epoch})
+			require.NoError(t, err)
+			lost.Policy.Archive.KeyID = []topology.ArchiveKeyID{retiredKey, presentKey}[index]
+			task := &archive.Task{
+				Branch: archive.Branch{Terms: log.GetState().Terms, Kind: topology.LogKindRecords, TrimOffset: ids.Offset(index)},
+				Saved:  log.GetState().End.Position, AuditInterval: time.Second, ReadClock: time.Now,
+				Description: archive.Describe(lost), Epoch: lost.Epoch, WriterFence: topology.WriterFence{IsSet: index == 1, Epoch: lost.Epoch},
+			}
+			if index == 1 && !hasCaughtUp {
+				task.Saved = 0
+			}
+			for uploader := archive.NewUploader(nil); uploader.HasWork(log, task); {
+				require.NoError(t, uploader.Advance(t.Context(), opened, log, task))
+			}
+		}
+		logs, _, err := SelectLogs(t.Context(), LogSelection{URLs: urls})
+		require.NoError(t, err)
+		restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil, logs)
+		require.NoError(t, err)
+		genesis := restored.Genesis
+		require.Equal(t, "whether the later store is continued", genesis.Policy.Archive.URL == urls[1], hasCaughtUp)
+		require.Equal(t, "the key, the fence and the forced trim",
+			fmt.Sprintln(genesis.Policy.Archive.KeyID, genesis.WriterFence.IsSet, genesis.ForcedTrimOffset), presentKey+" true 1\n")
+	}
 }

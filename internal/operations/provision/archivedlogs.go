@@ -16,6 +16,31 @@ import (
 type ArchivedLog struct {
 	*archive.Snapshot
 	URL string
+	// latest, if set, is the log in the store that it moved to last. That may have yet to get the records of Snapshot.
+	latest *archive.Snapshot
+}
+
+func (l ArchivedLog) isDeleted() bool { return l.latest != nil && l.latest.Entry.IsDeleted }
+
+// getLatest returns the archive that has the log's last settings, writer fence and forced trim.
+func (l ArchivedLog) getLatest() *archive.Snapshot {
+	if l.latest == nil || l.latest.GetCluster() != l.GetCluster() {
+		return l.Snapshot
+	}
+	return l.latest
+}
+
+// readDescription returns nil if the archive has none. A restore must not end the encryption, and the store can be
+// changed without a key, so a description without one gets that of the last segment.
+func (l ArchivedLog) readDescription(ctx context.Context) (*archive.Description, error) {
+	description, err := l.getLatest().ReadDescription(ctx)
+	if err == nil && description == nil {
+		description, err = l.ReadDescription(ctx)
+	}
+	if description != nil {
+		description.Policy.Archive.KeyID = cmp.Or(description.Policy.Archive.KeyID, l.Last.KeyID)
+	}
+	return description, err
 }
 
 // GetName returns the name under which the log is restored.
@@ -33,7 +58,7 @@ type LogSelection struct {
 // SelectLogs returns at least one log, in order of IDs, and warnings about their sources. It skips the deleted
 // ones. Of a log whose archive_url has changed from one store to another, it takes the later archive.
 func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog, warnings []string, err error) {
-	logsByID, newestEntries := map[ids.LogID]ArchivedLog{}, map[ids.LogID]archive.CatalogEntry{}
+	logsByID, latestByID := map[ids.LogID]ArchivedLog{}, map[ids.LogID]*archive.Snapshot{}
 	requested := selection.Cluster
 	for _, url := range selection.URLs {
 		store, err := archive.OpenStore(url, selection.StoreOptions)
@@ -52,10 +77,10 @@ func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog
 		for _, snapshot := range slices.Concat(cluster.Logs, cluster.ListInheritedLogs()) {
 			id := snapshot.Entry.Log
 			if other, isFound := logsByID[id]; !isFound || compareArchives(snapshot, other.Snapshot) > 0 {
-				logsByID[id] = ArchivedLog{snapshot, url}
+				logsByID[id] = ArchivedLog{Snapshot: snapshot, URL: url}
 			}
-			if snapshot.GetCluster() == cluster.ID && snapshot.Entry.Epoch > newestEntries[id].Epoch {
-				newestEntries[id] = snapshot.Entry
+			if latest := latestByID[id]; snapshot.GetCluster() == cluster.ID && (latest == nil || snapshot.GetEpoch() > latest.GetEpoch()) {
+				latestByID[id] = snapshot
 			}
 		}
 	}
@@ -68,8 +93,9 @@ func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(logsByID)) {
-		if !newestEntries[id].IsDeleted && !slices.Contains(selection.ExcludedLogs, id) {
-			logs = append(logs, logsByID[id])
+		log := logsByID[id]
+		if log.latest = latestByID[id]; !log.isDeleted() && !slices.Contains(selection.ExcludedLogs, id) {
+			logs = append(logs, log)
 		}
 	}
 	for _, log := range logs {
@@ -83,7 +109,7 @@ func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog
 
 func compareArchives(left, right *archive.Snapshot) int {
 	return cmp.Or(cmp.Compare(left.Last.Term, right.Last.Term), cmp.Compare(left.Last.End.Position, right.Last.End.Position),
-		cmp.Compare(left.Entry.Epoch, right.Entry.Epoch))
+		cmp.Compare(left.GetEpoch(), right.GetEpoch()))
 }
 
 func checkSelectedLogs(cluster ids.ClusterID, logs []ArchivedLog) error {

@@ -36,7 +36,7 @@ func TestRestoredClusterInheritsOnlyATrimWhoseLogIsArchived(t *testing.T) {
 		}
 		snapshot, err := archive.ReadSnapshot(t.Context(), store, archive.Selector{})
 		require.NoError(t, err)
-		restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil, []ArchivedLog{{snapshot, "s3://bucket"}})
+		restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil, []ArchivedLog{{Snapshot: snapshot, URL: "s3://bucket"}})
 		require.NoError(t, err)
 		require.Equal(t, "the archive's end and the inherited trim after "+step.description,
 			[]ids.Offset{snapshot.Last.End.Offset, restored.Genesis.TrimOffset}, []ids.Offset{step.archivedEnd, step.inherited})

@@ -17,7 +17,7 @@ import (
 )
 
 // The catalog names a cluster's logs for a reader without that cluster. Each log has its own directory in it, whose entry
-// with the highest epoch counts. ids.DefaultLog has none: its name is fixed, and a restore takes its policy from the topology.
+// with the highest epoch counts. That of ids.DefaultLog is optional: 0.4.0 stores none, and ignores it.
 
 const catalogDirectory = "catalog"
 
@@ -47,7 +47,7 @@ type Description struct {
 
 // Describe returns the Description of a log.
 func Describe(record *topology.Configuration) Description {
-	return Description{record.Name, record.CreatedAt, record.Policy, record.Placement, record.Archive.Generation}
+	return Description{record.GetName(), record.CreatedAt, record.Policy, record.Placement, record.Archive.Generation}
 }
 
 func (d *Description) isEqual(other *Description) bool {
@@ -94,7 +94,8 @@ func readCatalog(ctx context.Context, store Store, cluster ids.ClusterID, direct
 		log, _ := strconv.ParseUint(match[1], 10, 64) // The comparison of the keys finds an overflow.
 		epoch, _ := strconv.ParseUint(match[2], 16, 64)
 		entry := CatalogEntry{cluster, ids.LogID(log), ids.Epoch(^epoch), match[4], match[3] == "deleted"}
-		isValid := entry.getKey() == listed.Key && entry.Log != ids.DefaultLog && topology.ValidateLogName(entry.Name) == nil
+		isValid := entry.getKey() == listed.Key && topology.ValidateLogName(entry.Name) == nil &&
+			(entry.Log != ids.DefaultLog || entry.Name == topology.DefaultLogName && !entry.IsDeleted)
 		if isValid && entry.Epoch > entries[entry.Log].Epoch {
 			entries[entry.Log] = entry
 		}
@@ -103,11 +104,16 @@ func readCatalog(ctx context.Context, store Store, cluster ids.ClusterID, direct
 }
 
 func findCatalogEntry(ctx context.Context, store Store, cluster ids.ClusterID, log ids.LogID) (CatalogEntry, error) {
-	if log == ids.DefaultLog {
-		return CatalogEntry{Cluster: cluster, Name: topology.DefaultLogName}, nil
-	}
 	entries, err := readCatalog(ctx, store, cluster, getCatalogDirectory(cluster, log))
-	return cmp.Or(entries[log], CatalogEntry{Cluster: cluster, Log: log}), err
+	return cmp.Or(entries[log], newAbsentEntry(cluster, log)), err
+}
+
+// newAbsentEntry stands for that of a log without a stored Description.
+func newAbsentEntry(cluster ids.ClusterID, log ids.LogID) CatalogEntry {
+	if log == ids.DefaultLog {
+		return CatalogEntry{Cluster: cluster, Name: topology.DefaultLogName}
+	}
+	return CatalogEntry{Cluster: cluster, Log: log}
 }
 
 // listCatalog returns ids.DefaultLog and each log that has an entry or other objects, in order of IDs.
@@ -120,7 +126,7 @@ func listCatalog(ctx context.Context, store Store, cluster ids.ClusterID) ([]Cat
 	if err != nil {
 		return nil, err
 	}
-	entries[ids.DefaultLog] = CatalogEntry{Cluster: cluster, Name: topology.DefaultLogName}
+	entries[ids.DefaultLog] = cmp.Or(entries[ids.DefaultLog], newAbsentEntry(cluster, ids.DefaultLog))
 	for _, name := range names {
 		number, parseError := strconv.ParseUint(strings.TrimPrefix(name, "log-"), 10, 64)
 		log := ids.LogID(number)
@@ -130,7 +136,7 @@ func listCatalog(ctx context.Context, store Store, cluster ids.ClusterID) ([]Cat
 		if isFound, err := hasObjects(ctx, store, getLogDirectory(cluster, log)); err != nil {
 			return nil, err
 		} else if isFound {
-			entries[log] = CatalogEntry{Cluster: cluster, Log: log}
+			entries[log] = newAbsentEntry(cluster, log)
 		}
 	}
 	return slices.SortedFunc(maps.Values(entries), func(left, right CatalogEntry) int { return cmp.Compare(left.Log, right.Log) }), nil
@@ -188,6 +194,9 @@ func describeMatches(ctx context.Context, store Store, name string, matches []Ca
 	return errors.New(strings.Join(lines, "\n  "))
 }
 
+// GetEpoch returns the latest epoch of the log that the store shows. It is higher in a store to which the log has moved.
+func (s *Snapshot) GetEpoch() ids.Epoch { return max(s.Entry.Epoch, s.archive.Epoch) }
+
 // ReadDescription returns nil if that of the log is lost or damaged.
 func (s *Snapshot) ReadDescription(ctx context.Context) (*Description, error) {
 	return readDescription(ctx, s.archive.store, s.Entry)
@@ -208,10 +217,6 @@ func readDescription(ctx context.Context, store Store, entry CatalogEntry) (*Des
 // storeDescription leaves an entry of the same or a later epoch. It supersedes that of a deletion which the witnesses have lost.
 func (u *Uploader) storeDescription(ctx context.Context, l *Log, _ Source, task *Task) error {
 	a := l.archive
-	if a.Log == ids.DefaultLog {
-		u.description = task.Description
-		return nil
-	}
 	newest, err := findCatalogEntry(ctx, a.store, a.Cluster, a.Log)
 	if err != nil || newest == u.catalogEntry && u.description.isEqual(&task.Description) {
 		return err

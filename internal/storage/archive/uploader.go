@@ -32,7 +32,7 @@ type Source interface {
 // Task is what an Uploader knows of the cluster during one call.
 type Task struct {
 	Branch Branch
-	// Description is that of the log's record at Epoch. That of ids.DefaultLog is not stored.
+	// Description is that of the log's record at Epoch.
 	Description Description
 	Epoch       ids.Epoch
 	// KeyID, if it is set, encrypts the new segments.
