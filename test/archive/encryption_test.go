@@ -10,6 +10,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -63,6 +64,11 @@ func TestEncryptedArchiveSurvivesAMissingKeyARotationAndARestore(t *testing.T) {
 	require.Equal(t, "count of objects", len(f.listSegmentFiles()), plainCount)
 	f.deployKeys(first)
 	f.awaitArchived()
+
+	end := f.AwaitStatus("the end of the plaintext is recorded", func(status *admin.Status) bool {
+		return status.Configuration.Archive.PlaintextEnd != nil
+	}).Configuration.Archive.PlaintextEnd
+	require.Equal(t, "whether the earlier records precede that end", *end >= 10, true)
 
 	f.deployKeys(first, second)
 	f.MustRun("", "policy", "set", "archive_key", secondID, "--yes", "--wait")

@@ -1,12 +1,16 @@
 package postgres
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 func TestPostgresEncryptedBackupRestoresOnlyWithItsKey(t *testing.T) {
@@ -39,10 +43,35 @@ func TestPostgresEncryptedBackupRestoresOnlyWithItsKey(t *testing.T) {
 	require.Equal(t, "count of marks of damage", len(listParts("*/damaged")), 0)
 	primary.execute("INSERT INTO commits VALUES (1)")
 	f.awaitArchived()
+	replaceWithPlaintext(t, f, url, settingsPath, listParts(replaced+"/*.dare"))
+	f.expectCommandFailure("it is not encrypted", "postgres", "backup", "verify", replaced, settingsFlag)
+	knownbug.ExpectFailure(t, "A restore without the cluster accepts unencrypted objects", "passed",
+		expectRefusal(f.cluster.Run("", "postgres", "backup", "verify", replaced, "--archive", url, settingsFlag)))
+	f.awaitArchived()
 	f.cluster.MustRun("", "postgres", "backup", "delete", replaced, "--yes", settingsFlag)
 	require.Equal(t, "count of the deleted backup's objects", len(listParts(replaced+"/*")), 0)
 	require.Equal(t, "whether the other has parts", len(listParts(kept+"/*."+id+".dare")) > 0, true)
 
 	f.cluster.Must(f.cluster.Kill("main", "east"))
 	f.restoreFromArchive(kept, "restored", "--log", "orders", "--archive", url, "--allow-stale", settingsFlag).expectOnlyCommits("0,1")
+}
+
+func expectRefusal(result clustertest.Result) error {
+	if result.Status == 0 {
+		return errors.New("the verification passed")
+	}
+	return nil
+}
+
+// replaceWithPlaintext stands for someone who writes to the store without the key, and has a copy of the database's files.
+func replaceWithPlaintext(t *testing.T, f *fixture, url, settingsPath string, paths []string) {
+	store, err := archive.OpenStore(url, archive.StoreOptions{SettingsPath: settingsPath})
+	require.NoError(t, err)
+	for _, path := range paths {
+		key, buffer := strings.TrimPrefix(path, f.getPath("archive")+"/"), make([]byte, 32<<20)
+		byteCount, err := store.Read(t.Context(), key, 0, buffer)
+		require.NoError(t, err)
+		plainPath, _ := archive.ParseEncryptedKey(path)
+		require.NoError(t, errors.Join(os.WriteFile(plainPath, buffer[:byteCount], 0o644), os.Remove(path))) //nolint:gosec // The commands run as another user.
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -36,6 +37,16 @@ type Cluster struct {
 	Plan  *retention.Plan
 	Log   Log
 	Saved ids.Point
+	// Version is the active cluster version.
+	Version version.Cluster
+}
+
+// findPlaintextEnd returns the topology.Archive.PlaintextEnd to record, or nil. It holds if every uploader has the key from now on.
+func (c *Cluster) findPlaintextEnd() *ids.Offset {
+	if !c.Configuration.NeedsPlaintextEnd() || !version.GatePlaintextEnd.IsOpen(c.Version) {
+		return nil
+	}
+	return new(c.Log.GetState().End.Offset)
 }
 
 // getKeepFrom returns the position from which the archive must not expire log.
@@ -282,6 +293,10 @@ func (c *Coordinator) FindChange(now time.Time, cluster *Cluster) (topology.Chan
 	if change, isFound := c.findSuspectChange(now, cluster.Plan, c.getCurrentExtent()); isFound {
 		return change, true
 	}
+	// The present uploader has the key, and a later one waits for the epoch of its election.
+	if end := cluster.findPlaintextEnd(); end != nil && c.extentEpoch >= cluster.Configuration.Epoch {
+		return topology.Change{Kind: topology.KindEndPlaintext, PlaintextEnd: end}, true
+	}
 	return c.findSettlement(now, archive)
 }
 
@@ -291,7 +306,8 @@ func (c *Coordinator) findConfirmation(now time.Time, cluster *Cluster) (topolog
 	configuration := cluster.Configuration
 	id, nodeCount := c.chooseStore(now, cluster)
 	change := topology.Change{Kind: topology.KindConfirmArchive, Value: string(id), Reason: fmt.Sprintf("%d of %d nodes reach it", nodeCount, len(configuration.Members))}
-	if len(configuration.Archive.Ancestors) > 0 { // Its first configuration has released the log before its start.
+	change.PlaintextEnd = cluster.findPlaintextEnd() // Nobody uploads without the epoch of this change.
+	if len(configuration.Archive.Ancestors) > 0 {    // Its first configuration has released the log before its start.
 		return change, nodeCount > 0
 	}
 	window := retention.Claim{cluster.Plan.Find(cluster.Members[0].ID).Windows[0]}

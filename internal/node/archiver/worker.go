@@ -209,6 +209,7 @@ func (w *Worker) getArchive(configuration *topology.Configuration) *archive.Arch
 	if w.handle == nil || w.handle.ID != configuration.Archive.ID {
 		return nil
 	}
+	w.handle.SetPlaintextEnd(configuration.Archive.PlaintextEnd)
 	return w.handle
 }
 

@@ -88,6 +88,7 @@ func (p *primary) getArchiveCoordinator() *archiver.Coordinator {
 func (p *primary) describeArchiveCluster() *archiver.Cluster {
 	node, own := p.node, p.node.describeHolding()
 	cluster := &archiver.Cluster{Configuration: node.GetConfiguration(), Plan: p.planner.GetPlan(), Log: node.log, Saved: node.saved}
+	cluster.Version = node.view.GetActiveVersion()
 	cluster.Members = []archiver.Member{{Member: node.member, Report: node.archive.GetReport(), Stored: own.Ranges.Union(ids.NewSuffix(own.Tail))}}
 	cluster.Members = slices.Grow(cluster.Members, len(p.standbys))
 	for _, s := range p.standbys {

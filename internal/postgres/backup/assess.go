@@ -102,6 +102,9 @@ func (s *assessor) assess(ctx context.Context, b *Backup) error {
 	switch {
 	case b.State != "":
 		b.IsBeforeStartOver = false
+	case b.partCount > 0 && b.keyID == "" && len(b.reaches) > 0 && !s.Snapshot.AdmitsPlaintext(b.reaches[0].FirstOffset):
+		b.IsBeforeStartOver = false
+		b.setProblem(StateDamaged, "it is not encrypted although the log had archive_key at its start, so its objects were replaced")
 	case b.IsBeforeStartOver:
 		b.setProblem(StateLacksWAL, "it precedes a start-over of the log, so only a restore with --archive and a target can use it")
 	case len(b.reaches) > 0:

@@ -75,6 +75,7 @@ var logRules = map[Kind]rule[Configuration]{
 	KindSettleArchiveRelease: {OriginPrimary, settleArchiveRelease},
 	KindConfirmArchivedFence: {OriginPrimary, confirmArchivedFence},
 	KindSetArchiveSuspects:   {OriginPrimary, setArchiveSuspects},
+	KindEndPlaintext:         {OriginPrimary, endPlaintext},
 
 	KindEnableConsumers:   {OriginPrimary, enableConsumers},
 	KindDropConsumerHolds: {OriginPrimary, dropConsumerHolds},

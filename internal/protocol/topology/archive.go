@@ -69,6 +69,9 @@ type Archive struct {
 	FormerAncestors []Ancestor `json:"former_ancestors,omitempty"`
 	// InheritedAges keeps a restored cluster from taking all inherited log for new. It is immutable.
 	InheritedAges []InheritedAge `json:"inherited_ages,omitempty"`
+	// PlaintextEnd, if set, is the offset from which all log and backups are encrypted. Anyone who can write to the store
+	// can add an unencrypted object, so a later one is not the cluster's. It is immutable.
+	PlaintextEnd *ids.Offset `json:"plaintext_end,omitempty"`
 	// RetiringEpoch, unless it is 0, asked to set archive_url to NextURL. That waits until the members have verified their copies.
 	RetiringEpoch ids.Epoch `json:"retiring_epoch,omitempty"`
 	NextURL       string    `json:"next_url,omitempty"`

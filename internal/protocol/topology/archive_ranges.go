@@ -63,7 +63,9 @@ func confirmArchive(c *Configuration, change Change) error {
 	if c.Policy.Archive.URL == "" || c.Archive.ID != "" || change.Value == "" {
 		return Refuse("no archive awaits its identity")
 	}
-	c.Archive.ID = ArchiveID(change.Value)
+	if c.Archive.ID = ArchiveID(change.Value); c.NeedsPlaintextEnd() {
+		c.Archive.PlaintextEnd = change.PlaintextEnd
+	}
 	return c.releaseArchive(change)
 }
 

@@ -94,6 +94,8 @@ const (
 	KindSetLogKind Kind = "set_log_kind"
 	// KindConfirmArchive makes Value the archive's ID, and is KindSkipArchive for the log before its start.
 	KindConfirmArchive Kind = "confirm_archive"
+	// KindEndPlaintext sets Archive.PlaintextEnd, as KindConfirmArchive may.
+	KindEndPlaintext Kind = "end_plaintext"
 	// KindDropArchiveHold is KindSkipArchive under archive_on_full = "gap".
 	KindDropArchiveHold Kind = "drop_archive_hold"
 	// KindSettleArchiveRelease removes Ranges from Archive.Released.
@@ -231,6 +233,8 @@ type Change struct {
 	// IsTemporary, in a KindSetPolicy that lowers sync_standbys, keeps the former value as Policy.NormalSyncStandbys.
 	IsTemporary bool `json:"temporary,omitempty"`
 
+	// PlaintextEnd is that of Archive.
+	PlaintextEnd *ids.Offset `json:"plaintext_end,omitempty"`
 	// IsMerged is Archive.IsSuspectedMerged.
 	IsMerged bool `json:"merged,omitempty"`
 

@@ -149,9 +149,15 @@ func summarizeChange(previous, current *View, change Change) string {
 	case KindSetCommitSet:
 		return "set the commit set to " + strings.Join(current.ListCommitSetNames(), ", ")
 	case KindConfirmArchive:
-		return fmt.Sprintf("started the archive at offset %d", current.Archive.StartOffset)
+		summary := fmt.Sprintf("started the archive at offset %d", current.Archive.StartOffset)
+		if end := current.Archive.PlaintextEnd; end != nil {
+			summary += fmt.Sprintf("; it is encrypted from offset %d", *end)
+		}
+		return summary
 	case KindSkipArchive, KindDropArchiveHold:
 		return fmt.Sprintf("released the archive's hold before offset %d", change.Offset)
+	case KindEndPlaintext:
+		return fmt.Sprintf("the archive is encrypted from offset %d", *current.Archive.PlaintextEnd)
 	case KindSettleArchiveRelease:
 		return "the store has the released log, or a record of its gap"
 	case KindSetArchiveSuspects:

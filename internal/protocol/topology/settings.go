@@ -112,6 +112,9 @@ func setLogPolicy(c *View, change Change) error {
 	if err := c.Policy.setValue(change.Key, change.Value); err != nil {
 		return refusePolicyValue(change.Key, change.Value, err)
 	}
+	if c.Policy.Archive.KeyID == "" {
+		c.Archive.PlaintextEnd = nil
+	}
 	if normal := previous.GetNormalSyncStandbys(); change.IsTemporary && c.Policy.SyncStandbys < normal {
 		c.Policy.NormalSyncStandbys = normal
 	}

@@ -45,6 +45,8 @@ const (
 	// GateLogIdentity keeps a name taken while any node may have its log: after a restart of the witnesses, and during a pending deletion.
 	// Its field is one of a report, and is written at any version.
 	GateLogIdentity
+	// GatePlaintextEnd lets the primary record from where the archive is encrypted.
+	GatePlaintextEnd
 )
 
 // Definition is a row of Gates.
@@ -59,6 +61,10 @@ type Definition struct {
 var Gates = [...]Definition{
 	GateBackupDescriptorCopy: {Since: 2, Additions: []string{"postgres/backup.descriptorCopyName"}},
 	GateLogIdentity:          {Since: 2, Additions: []string{"protocol/wire.SurveyEntry.created_at"}},
+
+	GatePlaintextEnd: {Since: 2, Additions: []string{
+		"protocol/topology.Archive.plaintext_end", "protocol/topology.Change.plaintext_end", "protocol/topology.KindEndPlaintext",
+	}},
 
 	GateRehearsalAck:           {Since: rehearsalVersion},
 	GateRehearsalConfiguration: {Since: rehearsalVersion, Additions: []string{"protocol/version.RehearsalConfiguration.rehearsal_epoch"}},

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
@@ -52,6 +53,8 @@ type Archive struct {
 	isProposed bool
 	// fingerprint is that of the store in which the identity was last confirmed.
 	fingerprint string
+	// plaintextEnd is that of topology.Archive. A reader without the cluster has none.
+	plaintextEnd atomic.Pointer[ids.Offset]
 
 	mutex sync.Mutex
 	// indexes holds the segments that were read last.

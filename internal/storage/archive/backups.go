@@ -14,7 +14,8 @@ import (
 // ReadOwnSnapshot is ReadSnapshot for a log of a running cluster. The result may have no segment.
 // It fails with ErrWrongStore unless store has the archive on which the cluster has agreed.
 func ReadOwnSnapshot(ctx context.Context, store Store, configuration *topology.Configuration) (*Snapshot, error) {
-	s, err := readLogSnapshot(ctx, store, CatalogEntry{Cluster: configuration.Cluster, Log: configuration.Log, Name: configuration.Name})
+	entry := CatalogEntry{Cluster: configuration.Cluster, Log: configuration.Log, Name: configuration.Name}
+	s, err := readAuthenticSnapshot(ctx, store, entry, configuration.Archive.PlaintextEnd)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +66,7 @@ func ListEntries(ctx context.Context, store Store, directory string) iter.Seq2[E
 
 // ListCurrentRanges returns the log that can be read now, also after Last.
 func (s *Snapshot) ListCurrentRanges(ctx context.Context) (ids.RangeSet, error) {
-	current, err := readLogSnapshot(ctx, s.archive.store, s.Entry)
+	current, err := readAuthenticSnapshot(ctx, s.archive.store, s.Entry, s.archive.plaintextEnd.Load())
 	if err != nil || !current.HasSegment() {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -148,4 +149,17 @@ func BenchmarkEncryption(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestUnencryptedSegmentAfterThePlaintextEndIsIgnored(t *testing.T) {
+	f := newFixture(t, new(MemoryStore))
+	f.appendSegments(4, 3, 100)
+	f.upload(NewUploader(nil))
+	segments := f.listSegments()
+	for _, end := range []ids.Offset{segments[1].End.Offset, segments[2].End.Offset - 1} {
+		f.archive.SetPlaintextEnd(&end)
+		require.Equal(t, "the segments", f.listSegments(), segments[:2])
+	}
+	f.archive.SetPlaintextEnd(nil)
+	require.Equal(t, "the segments without archive_key", f.listSegments(), segments)
 }

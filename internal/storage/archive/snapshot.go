@@ -89,12 +89,18 @@ func (s *Snapshot) checkHasSegment() error {
 
 // readLogSnapshot finds the ends of one log, and needs only its segments. The result may have none.
 func readLogSnapshot(ctx context.Context, store Store, entry CatalogEntry) (*Snapshot, error) {
+	return readAuthenticSnapshot(ctx, store, entry, nil)
+}
+
+// readAuthenticSnapshot is readLogSnapshot with the argument of Archive.SetPlaintextEnd.
+func readAuthenticSnapshot(ctx context.Context, store Store, entry CatalogEntry, plaintextEnd *ids.Offset) (*Snapshot, error) {
 	a, err := Open(ctx, store, entry.Cluster, entry.Log)
 	if isUnreadable(err) {
 		a = &Archive{Identity: Identity{Cluster: entry.Cluster, Log: entry.Log}, store: store}
 	} else if err != nil {
 		return nil, err
 	}
+	a.SetPlaintextEnd(plaintextEnd)
 	s := &Snapshot{Entry: entry}
 	last, err := s.openBranch(ctx, a)
 	if err != nil || last == nil {
