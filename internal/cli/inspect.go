@@ -72,7 +72,7 @@ func printInspection(command *cobra.Command, target *inspectTarget) (*wal.Report
 		return nil, err
 	}
 	var logs []storedLog
-	if getLogName(command) == "" && len(target.Logs) > 1 {
+	if getLogName(command) == "" && len(target.Logs)+len(target.missing) > 1 {
 		logs = target.inspectAllLogs(report, visit)
 	}
 	result := struct {

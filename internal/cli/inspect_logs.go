@@ -28,6 +28,8 @@ type inspectTarget struct {
 	log       ids.LogID
 	// names lacks a log whose metadata is missing or corrupt.
 	names map[ids.LogID]string
+	// missing has the logs of which only the metadata is left.
+	missing []ids.LogID
 }
 
 func openInspectTarget(command *cobra.Command, directory string) (*inspectTarget, error) {
@@ -35,7 +37,10 @@ func openInspectTarget(command *cobra.Command, directory string) (*inspectTarget
 	if err != nil {
 		return nil, err
 	}
-	target := &inspectTarget{Inspection: inspection, directory: directory, log: inspection.Logs[0], names: readLogNames(inspection)}
+	target := &inspectTarget{Inspection: inspection, directory: directory, log: inspection.Logs[0]}
+	values, _ := wal.ReadMetadata(vfs.OS, inspection.GetDataDirectory()) // The logs can be inspected without their names.
+	target.missing = inspection.ListMissingLogs(values)
+	target.names = readLogNames(values, slices.Concat(inspection.Logs, target.missing))
 	name := getLogName(command)
 	if name == "" || inspection.IsQuarantine() {
 		return target, nil
@@ -50,10 +55,9 @@ func openInspectTarget(command *cobra.Command, directory string) (*inspectTarget
 	return target, nil
 }
 
-func readLogNames(inspection *wal.Inspection) map[ids.LogID]string {
+func readLogNames(values wal.MetadataValues, logs []ids.LogID) map[ids.LogID]string {
 	names := map[ids.LogID]string{ids.DefaultLog: topology.DefaultLogName}
-	values, _ := wal.ReadMetadata(vfs.OS, inspection.GetDataDirectory()) // The logs can be inspected without their names.
-	for _, id := range inspection.Logs {
+	for _, id := range logs {
 		var identity replication.Identity
 		if json.Unmarshal(values[wal.FormatLogKey(id)], &identity) == nil && identity.Configuration != nil {
 			names[id] = identity.Configuration.GetName()
@@ -93,6 +97,9 @@ func (t *inspectTarget) inspectAllLogs(selected *wal.Report, visit func(record.B
 			log.Result = "damaged"
 		}
 		logs = append(logs, log)
+	}
+	for _, id := range t.missing {
+		logs = append(logs, storedLog{Name: t.names[id], ID: id, Directory: t.GetLogDirectory(id), Result: "its files are missing"})
 	}
 	slices.SortFunc(logs, func(left, right storedLog) int { return cmp.Compare(left.Name, right.Name) })
 	return logs

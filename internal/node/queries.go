@@ -85,6 +85,7 @@ func (r *Replica) GetBoundsWithoutWaking(ctx context.Context) (wire.Bounds, erro
 func (r *Replica) GetStatus() wire.NodeStatus {
 	status := queryReplica(r, func(now time.Time) wire.NodeStatus {
 		status := r.core.GetStatus(now)
+		status.OtherLogs = r.host.hostCore.EstimateOtherGrowth(now, r.GetLogID())
 		if r.GetLogID() == ids.DefaultLog {
 			status.Drain = r.host.hostCore.GetDrainStatus()
 		}

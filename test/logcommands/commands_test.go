@@ -218,6 +218,13 @@ func TestChangeOfNodesWaitsForAllLogs(t *testing.T) {
 			return !slices.Contains(log.Replicas, node) || slices.Contains(log.Joining, node)
 		}))
 	}
+	cluster.CreateLogs("large", "--replicas", "all")
+	cluster.MustRun(strings.Repeat("record\n", 20_000), "append", "--log", "large")
+	plan := runJSON[admin.Outcome](t, cluster, "standby add main-4 --site main --address 127.0.0.1:1 --dry-run")
+	isOmitted := slices.ContainsFunc(plan.Notes, func(note string) bool { return strings.Contains(note, "has not answered") })
+	require.Equal(t, "whether the plan has the size of the log large", *plan.CopyBytes > 120_000 || isOmitted, true)
+	cluster.DeleteLogs("large")
+
 	process, err := cluster.AddProcess("main-4", "main", false)
 	cluster.Must(err)
 	expectRun(t, cluster, 0, "standby add main-4 --site main --wait --address "+process.Address,
@@ -231,6 +238,14 @@ func TestChangeOfNodesWaitsForAllLogs(t *testing.T) {
 
 	expectRun(t, cluster, 0, "standby remove main-1 --yes --wait", "its replicas of 4 logs", "main-1 is removed")
 	require.Equal(t, "replicas on the removed node", countReplicas("main-1"), 0)
+	expectRun(t, cluster, 0, "standby resync main-1 --yes --wait", "also copies the log everywhere", "also of 1 other logs")
+	require.Equal(t, "replicas on the node that was taken back", countReplicas("main-1"), 2)
+
+	leader := listLogs(t, cluster, "b")[0].Primary
+	expectRun(t, cluster, 0, "standby set "+leader+" sync_eligible false --yes --wait")
+	for _, log := range listLogs(t, cluster, "*") {
+		require.Equal(t, "whether "+log.Name+" waits for "+leader, log.Primary == leader || slices.Contains(log.Synchronous, leader), false)
+	}
 
 	expectRun(t, cluster, 0, "log place a --replicas main=2,east=1 --home-site east --wait", "east-1 is the primary")
 	require.Equal(t, "replicas of the moved log", len(listLogs(t, cluster, "a")[0].Replicas), 3)
@@ -278,4 +293,6 @@ func TestInspectReadsEachLogOfAKilledNode(t *testing.T) {
 		require.Equal(t, "count of records", strings.Count(expectRun(t, cluster, 0, "inspect --records "+selection), "\n"), 2)
 	}
 	expectRun(t, cluster, 1, "inspect --log nothing "+directory, `0 logs named "nothing"`)
+	cluster.Must(os.RemoveAll(logs[1].Directory))
+	expectRun(t, cluster, 1, "inspect "+directory, "its files are missing", "cannot be read: orders")
 }

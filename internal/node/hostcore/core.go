@@ -116,6 +116,7 @@ type Core struct {
 	monitor *quiescence.Monitor
 
 	pastRemovals pastRemovals
+	growth       diskGrowth
 	inventory    wire.Inventory
 	savedOffsets wire.SavedOffsets
 	// unfitLogs is sorted.

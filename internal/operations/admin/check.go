@@ -198,12 +198,13 @@ func (l *findingList) checkDisk(status *Status, member *MemberStatus) {
 	if rate <= 0 {
 		return
 	}
-	capacity := float64(*member.RetainedBytes + *member.FreeBytes)
+	others := member.node.OtherLogs
+	capacity := float64(*member.RetainedBytes + max(0, *member.FreeBytes-others.WindowBytes))
 	fits := func(window topology.HistoryWindow) bool {
 		return !window.UntilTrim && max(float64(window.Bytes), window.Age.Seconds()*rate) < capacity
 	}
 	own := status.Configuration.FindMember(member.ID).History
-	secondsLeft := float64(*member.FreeBytes) / rate
+	secondsLeft := others.EstimateFillSeconds(*member.FreeBytes, rate)
 	if fits(status.Configuration.Policy.History) && (own == nil || fits(*own)) || secondsLeft > diskWarning.Seconds() {
 		return
 	}
@@ -212,5 +213,5 @@ func (l *findingList) checkDisk(status *Status, member *MemberStatus) {
 		severity = SeverityCritical
 	}
 	l.add(severity, "disk_filling", suggestSpaceCommand(status), "the history window fills the disk of %s in about %s: %s free at %s",
-		member.Name, FormatSeconds(secondsLeft), units.FormatBytes(*member.FreeBytes), FormatRate(int64(rate)))
+		member.Name, FormatSeconds(secondsLeft), units.FormatBytes(*member.FreeBytes), describeFillRate(int64(rate), others))
 }

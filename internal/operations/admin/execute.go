@@ -86,7 +86,7 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 		}
 		outcome := buildOutcome(status, change, result)
 		outcome.DryRun = request.DryRun
-		planner{Outcome: outcome, status: status, change: change, previous: result.Previous, next: result.Current}.describeOtherLogs(committer)
+		planner{Outcome: outcome, status: status, change: change, previous: result.Previous, next: result.Current}.describeOtherLogs(ctx, c, committer)
 		return outcome.addLogFlags(c.logName), nil
 	}
 }

@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"math"
-
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -28,13 +26,8 @@ func (s *Status) addForecasts() {
 		}
 		if member.isFallingBehind = growthRate > 0; growthRate < 0 {
 			member.CatchUpSeconds = new(float64(*member.LagBytes) / -growthRate)
-		} else if limitBytes, limit := s.findHoldLimit(member); growthRate > 0 && limit != "" && !s.isHoldMovingToArchive(member) {
-			heldBytes := *member.HeldBytes
-			if archive := s.getArchiveView(); limit == maxHoldLimit && archive != nil && s.findStandbyView(member.ID).IsHeldInArchive {
-				heldBytes = min(heldBytes, s.measureUnarchivedBytes(archive)) // Only the log that is not archived counts against that limit.
-			}
-			member.HoldSecondsLeft = new(float64(max(limitBytes-heldBytes, 0)) / growthRate)
-			member.HoldLimit = limit
+		} else if growthRate > 0 && !s.isHoldMovingToArchive(member) {
+			s.forecastHold(member, growthRate)
 		}
 	}
 }
@@ -81,21 +74,34 @@ func (s *Status) isBehind(member *MemberStatus) bool {
 	return !member.Connected || *member.LagBytes > 0 && (member.Role == topology.RoleJoining || !isInFlight)
 }
 
-// findHoldLimit returns the size at which the hold of member is dropped, and
-// what sets it. Every node applies every hold, so the smallest disk counts.
-func (s *Status) findHoldLimit(member *MemberStatus) (limitBytes int64, limit string) {
-	limitBytes = math.MaxInt64
+// forecastHold finds the first limit that the hold of member reaches. Every node applies every hold, so each disk counts,
+// with the other logs that fill it.
+func (s *Status) forecastHold(member *MemberStatus, growthRate float64) {
+	addLimit := func(limit string, seconds float64) {
+		if member.HoldSecondsLeft == nil || seconds < *member.HoldSecondsLeft {
+			member.HoldLimit, member.HoldSecondsLeft = limit, &seconds
+		}
+	}
 	if maxHoldBytes := s.Configuration.Policy.MaxHoldBytes; maxHoldBytes > 0 {
-		limitBytes, limit = maxHoldBytes, maxHoldLimit
+		heldBytes := *member.HeldBytes
+		if archive := s.getArchiveView(); archive != nil && s.findStandbyView(member.ID).IsHeldInArchive {
+			heldBytes = min(heldBytes, s.measureUnarchivedBytes(archive)) // Only the log that is not archived counts against that limit.
+		}
+		addLimit(maxHoldLimit, float64(max(maxHoldBytes-heldBytes, 0))/growthRate)
 	}
 	for index := range s.Members {
-		other := &s.Members[index]
-		if other == member || !other.Reachable || !other.Connected {
-			continue
-		}
-		if capacity := *other.RetainedBytes + *other.FreeBytes; capacity < limitBytes {
-			limitBytes, limit = capacity, "the disk capacity of "+other.Name
+		if other := &s.Members[index]; other != member && other.Reachable && other.Connected {
+			// The log grows on that disk only once the hold is longer than what it has.
+			spareBytes, growth := *other.RetainedBytes-*member.HeldBytes, other.node.OtherLogs
+			seconds := growth.EstimateFillSeconds(*other.FreeBytes+spareBytes, growthRate)
+			addLimit("the disk capacity of "+other.Name, seconds)
 		}
 	}
-	return limitBytes, limit
+}
+
+func describeFillRate(ownRate int64, others wire.DiskGrowth) string {
+	if otherRate := others.BytesPerSecond + others.WindowBytesPerSecond; otherRate > 0 {
+		return FormatRate(ownRate) + ", and " + FormatRate(otherRate) + " in other logs"
+	}
+	return FormatRate(ownRate)
 }

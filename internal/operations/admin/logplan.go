@@ -1,9 +1,13 @@
 package admin
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/placement"
@@ -106,13 +110,13 @@ func checkOtherLogs(committer Committer, change topology.Change, next *topology.
 }
 
 // describeOtherLogs adds what a change of the cluster means for the logs other than `default`.
-func (p planner) describeOtherLogs(committer Committer) {
+func (p planner) describeOtherLogs(ctx context.Context, client *Client, committer Committer) {
 	if p.AlreadyDone || p.next.Log != ids.DefaultLog {
 		return
 	}
 	switch p.change.Kind {
-	case topology.KindAddStandby:
-		p.describeNodeAddition(listOtherLogs(committer, &p.next.Cluster))
+	case topology.KindAddStandby, topology.KindResyncStandby:
+		p.describeNodeAddition(ctx, client, listOtherLogs(committer, &p.next.Cluster))
 	case topology.KindRemoveStandby:
 		p.describeNodeRemoval(listOtherLogs(committer, &p.next.Cluster))
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
@@ -145,11 +149,41 @@ func (p planner) describeOverrideScope(logs []*topology.View) {
 	}
 }
 
-func (p planner) describeNodeAddition(logs []*topology.View) {
+// logSizeTimeout keeps a silent node from using up the timeout of a change for the sizes in its plan.
+const logSizeTimeout = 3 * time.Second
+
+// describeOtherCopies adds the logs with the given names to what node copies.
+func (p planner) describeOtherCopies(ctx context.Context, client *Client, node string, names []string) {
+	ctx, cancel := context.WithTimeout(ctx, logSizeTimeout)
+	defer cancel()
+	unmeasured := map[string]bool{}
+	for _, name := range names {
+		unmeasured[name] = true
+	}
+	var copyBytes, rate int64
+	if list, err := client.ListLogs(ctx, "*"); err == nil {
+		for _, log := range list.Logs {
+			if unmeasured[log.Name] && log.RetainedBytes != nil && log.WriteBytesPerSecond != nil {
+				copyBytes, rate = copyBytes+*log.RetainedBytes, rate+*log.WriteBytesPerSecond
+				delete(unmeasured, log.Name)
+			}
+		}
+	}
+	p.CopyBytes = new(*cmp.Or(p.CopyBytes, new(int64)) + copyBytes)
+	p.addNote("%s also copies %s, whose placement needs it", node, describeLogs(names))
+	if rate > 0 {
+		p.addNote("the writes to the other logs that it copies add %s to what it must receive", FormatRate(rate))
+	}
+	if len(unmeasured) > 0 {
+		p.addNote("the size of the copy omits %s, whose primary has not answered", describeLogs(slices.Collect(maps.Keys(unmeasured))))
+	}
+}
+
+func (p planner) describeNodeAddition(ctx context.Context, client *Client, logs []*topology.View) {
 	if len(logs) == 0 {
 		return
 	}
-	name, hosts := p.change.Member.Name, placement.Hosts{}
+	name, hosts := getJoiningName(p.change), placement.Hosts{}
 	for _, node := range p.next.Nodes {
 		hosts[node.Name] = placement.Host{}
 	}
@@ -161,7 +195,7 @@ func (p planner) describeNodeAddition(logs []*topology.View) {
 		}
 	}
 	if len(names) > 0 {
-		p.addNote("%s also copies %s, whose placement needs it", name, describeLogs(names))
+		p.describeOtherCopies(ctx, client, name, names)
 	}
 	if p.change.Member.History != nil {
 		p.addNote("the history window applies to the log default only; for another log, run 'epochlog standby set %s history WINDOW --log NAME'", name)

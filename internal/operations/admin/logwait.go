@@ -100,9 +100,11 @@ func (c *Client) waitForLogs(ctx context.Context, change topology.Change, commit
 	previous Progress, report func(Progress),
 ) (Progress, error) {
 	switch {
-	case change.Kind == topology.KindAddStandby && c.isDefaultLog():
-		return pollLogs(ctx, c.ListLogs, "*", report, func(list *LogList) Progress {
-			return assessJoins(list, change.Member.Name, previous)
+	case getJoiningName(change) != "" && c.isDefaultLog():
+		return pollLogs(ctx, c.ListLogs, "*", report, func(list *LogList) Progress { return assessJoins(list, getJoiningName(change), previous) })
+	case change.Kind == topology.KindSetMember && change.Key == "sync_eligible":
+		return pollLogs(ctx, c.ListLogRecords, "*", report, func(list *LogList) Progress {
+			return assessHandovers(list, c.LearnConfiguration(committed).FindNode(change.Name), previous)
 		})
 	case change.Kind == topology.KindSetPlacement:
 		return pollLogs(ctx, c.ListLogRecords, c.logName, report, func(list *LogList) Progress { return assessPlacement(list, committed) })
@@ -110,6 +112,32 @@ func (c *Client) waitForLogs(ctx context.Context, change topology.Change, commit
 		return pollLogs(ctx, c.ListLogRecords, "*", report, func(list *LogList) Progress { return assessMoves(list, previous) })
 	}
 	return previous, nil
+}
+
+// getJoiningName returns the member that change adds or resyncs, or nothing.
+func getJoiningName(change topology.Change) string {
+	switch change.Kind {
+	case topology.KindAddStandby:
+		return change.Member.Name
+	case topology.KindResyncStandby:
+		return change.Name
+	default:
+		return ""
+	}
+}
+
+// assessHandovers follows a change of sync_eligible of node, which may be nil. left is the result for `default`.
+func assessHandovers(list *LogList, node *topology.Node, left Progress) Progress {
+	if node == nil || node.SyncEligible {
+		return left
+	}
+	waiting := filterLogs(list, func(log LogSummary) bool {
+		return log.Primary == node.Name || slices.Contains(log.Synchronous, node.Name)
+	})
+	if len(waiting) > 0 {
+		return newPendingLogs(waiting, "to replace "+node.Name+" in the commit set", waiting[0].Move)
+	}
+	return left
 }
 
 // assessJoins follows the join of a node to `default`, whose result is joined.

@@ -230,7 +230,7 @@ func TestPlansOfTheClusterDescribeTheOtherLogs(t *testing.T) {
 		Outcome: &Outcome{Evidence: new(witness.Evidence)}, status: cluster.getStatus(), next: cluster.configuration,
 		change: topology.Change{Kind: topology.KindAllowDataLoss},
 	}
-	override.describeOtherLogs(committer)
+	override.describeOtherLogs(t.Context(), nil, committer)
 	expectContains(t, strings.Join(override.Notes, "\n"), "epochlog failover --log orders")
 }
 

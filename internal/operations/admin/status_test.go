@@ -261,3 +261,23 @@ func TestNodeWithoutAConfigurationIsAdvisedToUpdateItsWitnesses(t *testing.T) {
 	expectContains(t, finding.Message, "[[witnesses]]")
 	expectEqual(t, "command", "", finding.Command)
 }
+
+func TestForecastsCountTheOtherLogsOnADisk(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.killProcesses("east-1")
+	cluster.getView("east-1").HeldBytes = units.GiB
+	node, rate := cluster.processes["east-2"].Node, cluster.processes["main-1"].Node.Primary.WriteBytesPerSecond
+	node.FreeBytes = 40 * units.GiB
+	for others, expected := range map[wire.DiskGrowth]float64{
+		{BytesPerSecond: 3 * rate}:                                     256,
+		{WindowBytesPerSecond: 3 * rate, WindowBytes: 100 * units.GiB}: 256,
+		{WindowBytesPerSecond: 3 * rate, WindowBytes: 10 * units.GiB}:  768,
+	} {
+		node.OtherLogs = others
+		expectEqual(t, "seconds left", expected, *cluster.getStatus().FindMember("east-1").HoldSecondsLeft)
+	}
+
+	cluster.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "history_bytes", Value: "30GiB"})
+	node.OtherLogs = wire.DiskGrowth{WindowBytesPerSecond: rate, WindowBytes: 30 * units.GiB}
+	expectContains(t, requireFinding(t, CheckStatus(cluster.getStatus(), CheckOptions{}).Findings, "disk_filling").Message, "in other logs")
+}

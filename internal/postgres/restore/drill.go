@@ -12,7 +12,9 @@ import (
 // A drill's directory has a decrypted copy of the database. The drill locks a file beside it, so that the next one can tell that it was killed.
 const drillStem, drillLockExtension = "epochlog-drill-", ".lock"
 
-func getDrillDirectory(lock *os.File) string { return strings.TrimSuffix(lock.Name(), drillLockExtension) }
+func getDrillDirectory(lock *os.File) string {
+	return strings.TrimSuffix(lock.Name(), drillLockExtension)
+}
 
 func lockDrill(lock *os.File) error { return unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
 

@@ -47,6 +47,8 @@ const (
 	GateLogIdentity
 	// GatePlaintextEnd lets the primary record from where the archive is encrypted.
 	GatePlaintextEnd
+	// GateDiskGrowth has only fields of a report, which are written at any version.
+	GateDiskGrowth
 )
 
 // Definition is a row of Gates.
@@ -62,6 +64,10 @@ var Gates = [...]Definition{
 	GateBackupDescriptorCopy: {Since: 2, Additions: []string{"postgres/backup.descriptorCopyName"}},
 	GateLogIdentity:          {Since: 2, Additions: []string{"protocol/wire.SurveyEntry.created_at"}},
 
+	GateDiskGrowth: {Since: 2, Additions: []string{
+		"protocol/wire.NodeStatus.other_logs", "protocol/wire.DiskGrowth.bytes_per_second",
+		"protocol/wire.DiskGrowth.window_bytes_per_second", "protocol/wire.DiskGrowth.window_bytes",
+	}},
 	GatePlaintextEnd: {Since: 2, Additions: []string{
 		"protocol/topology.Archive.plaintext_end", "protocol/topology.Change.plaintext_end", "protocol/topology.KindEndPlaintext",
 	}},

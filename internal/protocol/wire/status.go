@@ -29,6 +29,8 @@ type NodeStatus struct {
 	Lag         Lag        `json:"lag"`
 	// FreeBytes is the space left for log, above the reserve.
 	FreeBytes int64 `json:"free_bytes"`
+	// OtherLogs is how the node's other logs use that space up.
+	OtherLogs DiskGrowth `json:"other_logs,omitzero"`
 	// HasLargerLog is true if another log takes more of the node's disk.
 	HasLargerLog bool `json:"has_larger_log,omitempty"`
 	// HasDamagedHistory is true if there is damage in log that this node keeps

@@ -123,6 +123,22 @@ func (n *Inspection) findOtherLogs() error {
 	return nil
 }
 
+// ListMissingLogs returns, in order, the logs that have metadata in values and no files, unless they are being deleted.
+// It returns none for the inspection of one log's directory.
+func (n *Inspection) ListMissingLogs(values MetadataValues) (missing []ids.LogID) {
+	for key := range values {
+		id, isLog := parseLogName(key, logDirectoryFormat)
+		if !isLog || n.isQuarantine || n.Logs[0] != ids.DefaultLog || n.root == n.directory || slices.Contains(n.Logs, id) {
+			continue
+		}
+		if names, _ := n.fs.List(n.GetLogDirectory(id)); !slices.Contains(names, deletionMarkerName) { // It may not exist.
+			missing = append(missing, id)
+		}
+	}
+	slices.Sort(missing)
+	return missing
+}
+
 // Close releases the lock.
 func (n *Inspection) Close() {
 	if n.lock != nil {
