@@ -52,12 +52,24 @@ func (c *cluster) addClient(used *Client) {
 	used.element = c.clients.PushBack(used)
 }
 
-// removeClient requires the mutex of closed.
+// removeClient requires the mutex of closed. If that was the last one in use, an open member of its group keeps the contact.
+// That must be of the same log, since the certificate may have no right on any other.
 func (c *cluster) removeClient(closed *Client) {
-	if closed.element != nil {
-		c.clientsMutex.Lock()
-		defer c.clientsMutex.Unlock()
-		c.clients.Remove(closed.element)
+	if closed.element == nil {
+		return
+	}
+	c.clientsMutex.Lock()
+	c.clients.Remove(closed.element)
+	isLast := c.clients.Len() == 0
+	c.clientsMutex.Unlock()
+	if !isLast {
+		return
+	}
+	for member := range closed.members {
+		if member.log == closed.log {
+			c.addClient(member)
+			return
+		}
 	}
 }
 

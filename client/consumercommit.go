@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -13,7 +14,8 @@ import (
 )
 
 // Commits use the native protocol, because the garbage of an HTTP request for each would delay the primary's appends. They
-// share one connection to each node, so that a stall causes no burst of handshakes. See journal/named-consumers.md.
+// share one connection to each node, so that a stall causes no burst of handshakes. A node reads only wire.MaxLinkCommits
+// unanswered ones, so beyond that each log uses a connection of its own. See journal/named-consumers.md.
 
 // idleCommitLifetime is how long a connection for commits lasts without one.
 const idleCommitLifetime = time.Minute
@@ -33,22 +35,31 @@ type commitLink struct {
 	output         []byte
 	sentID, lastID uint64
 	pending        map[uint64]chan<- wire.CommitResult
+	// resultCount includes the results that nobody has waited for.
+	resultCount atomic.Uint64
 }
 
-// getCommitLink returns the group's link to node, which may still be connecting.
-func (c *Client) getCommitLink(node Endpoint) *commitLink {
+// commitLinkKey has log only for a link that is not shared.
+type commitLinkKey struct {
+	node     Endpoint
+	isShared bool
+	log      LogID
+}
+
+// getCommitLink returns the group's link for key, which may still be connecting.
+func (c *Client) getCommitLink(key commitLinkKey) *commitLink {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if link := c.commitLinks[node]; link != nil && link.lifetime.Err() == nil {
+	if link := c.commitLinks[key]; link != nil && link.lifetime.Err() == nil {
 		return link
 	}
 	link := &commitLink{hasOutput: make(chan struct{}, 1), pending: map[uint64]chan<- wire.CommitResult{}}
 	link.lifetime, link.fail = context.WithCancelCause(c.groupLifetime)
 	if c.commitLinks == nil {
-		c.commitLinks = map[Endpoint]*commitLink{}
+		c.commitLinks = map[commitLinkKey]*commitLink{}
 	}
-	c.commitLinks[node] = link
-	go func() { link.fail(describeEOF(link.writeCommits(c.cluster, node))) }()
+	c.commitLinks[key] = link
+	go func() { link.fail(describeEOF(link.writeCommits(c.cluster, key.node))) }()
 	return link
 }
 
@@ -93,16 +104,20 @@ func (l *commitLink) readResults(conn *transport.Conn, revocations *revocationLo
 		if err != nil {
 			return err
 		}
+		l.resultCount.Add(1)
 		if results := l.takePending(result.Request); results != nil {
 			results <- result
 		}
 	}
 }
 
-// sendCommit returns the request's ID. results must have room for one element.
-func (l *commitLink) sendCommit(message wire.Commit, results chan<- wire.CommitResult) uint64 {
+// sendCommit returns the request's ID, or 0 if the link is shared and the node might not read it. results must have room for one element.
+func (l *commitLink) sendCommit(message wire.Commit, results chan<- wire.CommitResult, isShared bool) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if isShared && l.lastID-l.resultCount.Load() >= wire.MaxLinkCommits {
+		return 0
+	}
 	l.lastID++
 	message.Request = l.lastID
 	l.output, l.pending[l.lastID] = message.AppendFrame(l.output), results
@@ -129,9 +144,14 @@ func (l *commitLink) mayBeSent(request uint64) bool {
 }
 
 func (a *consumerAttempt) exchangeCommit(ctx context.Context, timeout time.Duration, message wire.Commit) (err error) {
-	link, results := a.client.getCommitLink(a.primary), make(chan wire.CommitResult, 1)
+	link, results := a.client.getCommitLink(commitLinkKey{node: a.primary, isShared: true}), make(chan wire.CommitResult, 1)
 	message.Log = a.client.log.getID()
-	request, timer := link.sendCommit(message, results), time.NewTimer(timeout)
+	request := link.sendCommit(message, results, true)
+	if request == 0 {
+		link = a.client.getCommitLink(commitLinkKey{node: a.primary, log: message.Log})
+		request = link.sendCommit(message, results, false)
+	}
+	resultCount, timer := link.resultCount.Load(), time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case result := <-results:
@@ -141,7 +161,9 @@ func (a *consumerAttempt) exchangeCommit(ctx context.Context, timeout time.Durat
 		a.mayBeApplied.Store(result.Code == wire.CodeDeposed)
 		return a.handleRefusal(a.client.log.adaptRefusal(wire.NewError(result.Code, "%s", result.Message)), result.Code)
 	case <-timer.C:
-		link.fail(os.ErrDeadlineExceeded)
+		if link.resultCount.Load() == resultCount { // Otherwise only this log has stalled.
+			link.fail(os.ErrDeadlineExceeded)
+		}
 		err = os.ErrDeadlineExceeded
 	case <-link.lifetime.Done():
 		err = context.Cause(link.lifetime)

@@ -28,6 +28,15 @@ func TestClientConnectsWhenItsOnlyConnectedCloneCloses(t *testing.T) {
 	require.Equal(t, "existence of a link", root.countLinks() > 0, true)
 }
 
+func TestClientConnectsWhenItsOnlyUsedHandleCloses(t *testing.T) {
+	f := newFakeCluster(t)
+	root := f.openClient(f.newOptions(f.authority))
+	handle := root.WithWriterToken(WriterToken{})
+	require.NoError(t, handle.Connect(t.Context()))
+	handle.Close()
+	require.Equal(t, "existence of a link", root.countLinks() > 0, true)
+}
+
 func TestAnotherNodeAtAListedAddressIsNoRejection(t *testing.T) {
 	f := newFakeCluster(t)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -168,7 +168,7 @@ func (h *fakeHost) serveClient(ctx context.Context, conn *transport.Conn) {
 		conn.Refuse(wire.NewError(wire.CodeForbidden, "revoked"))
 		return
 	}
-	for link := (fakeLink{conn: conn}); ; {
+	for link, heldCommitCount := (fakeLink{conn: conn}), 0; ; {
 		frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
 		if err != nil {
 			return
@@ -189,6 +189,14 @@ func (h *fakeHost) serveClient(ctx context.Context, conn *transport.Conn) {
 		case wire.TypeAppend:
 			request, _ := wire.ParseAppend(slices.Clone(body))
 			h.serveAppend(linkAppend{request, link})
+		case wire.TypeCommit:
+			if request, _ := wire.ParseCommit(body); heldCommitCount == wire.MaxLinkCommits {
+				<-ctx.Done()
+			} else if h.logs.heldLog.Load() == uint64(request.Log) {
+				heldCommitCount++
+			} else {
+				_, _ = conn.Write((&wire.CommitResult{Log: request.Log, Request: request.Request}).AppendFrame(nil))
+			}
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 // Its work lists keep the cost of an event independent of the number of handles.
 type group struct {
 	// commitLinks is nil until a consumer commits.
-	commitLinks map[Endpoint]*commitLink
+	commitLinks map[commitLinkKey]*commitLink
 	// groupLifetime ends when the owner is closed.
 	groupLifetime    context.Context //nolint:containedctx // It bounds read streams, which outlive any one call.
 	endGroupLifetime context.CancelFunc

@@ -87,6 +87,26 @@ func TestLogThatDoesNotAnswerStaysWithinItsLinksLimit(t *testing.T) {
 	require.NoError(t, pipeline.Close())
 }
 
+func TestCommitsOfALogThatDoesNotAnswerDelayNoOther(t *testing.T) {
+	f := newFakeLogs(t)
+	f.commit(f.newRecord("slow", 1, 1, 0))
+	f.commit(f.newRecord("fast", 2, 1, 0))
+	f.heldLog.Store(1)
+	c := f.newClient(1)
+	commit := func(ctx context.Context, log *Client) error {
+		attempt := consumerAttempt{client: log, primary: log.log.GetView().Candidates[0]}
+		return attempt.exchangeCommit(ctx, time.Minute, wire.Commit{Name: "billing"})
+	}
+	slow, fast := c.Log("slow"), c.Log("fast")
+	require.NoError(t, errors.Join(slow.Connect(t.Context()), fast.Connect(t.Context())))
+	abandoned, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 3 * wire.MaxLinkCommits {
+		expectError(t, commit(abandoned, slow), context.Canceled)
+	}
+	require.NoError(t, commit(t.Context(), fast))
+}
+
 func TestResultForAClosedHandleReachesNoOther(t *testing.T) {
 	f := newFakeLogs(t)
 	f.commit(f.newRecord("orders", 1, 1, 0))

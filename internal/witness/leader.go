@@ -34,7 +34,7 @@ type leadership struct {
 	haltNonce  wire.Nonce
 	barriers   map[string]*barrier
 	recordedAt time.Time
-	// trimsDeferredUntil keeps an application's trims from ending every epoch of a log in which another change is prepared.
+	// trimsDeferredUntil keeps an application's trims and writer fences from ending every epoch of a log in which another change is prepared.
 	trimsDeferredUntil map[ids.LogID]time.Time
 	survey             *nodeSurvey
 	hasRehearsed       bool
@@ -67,7 +67,7 @@ func (c *Core) isChangeDue(change topology.Change) bool {
 	switch {
 	case !c.canProposeChange(change.Log) || c.findChangeBlocker(change) != blocker{}:
 		return false
-	case change.Kind == topology.KindTrim && c.now.Before(c.leadership.trimsDeferredUntil[change.Log]):
+	case change.Kind.IsRoutine() && c.now.Before(c.leadership.trimsDeferredUntil[change.Log]):
 		return false
 	default:
 		return !c.mustYieldToRound(change)

@@ -183,6 +183,6 @@ func (l *logState) findRequest(request ids.RequestID) *topology.HistoryEntry {
 	return &l.History[index]
 }
 
-func (l *logState) endsWithTrim() bool {
-	return len(l.History) > 0 && l.History[len(l.History)-1].Change.Kind == topology.KindTrim
+func (l *logState) endsWithRoutineChange() bool {
+	return len(l.History) > 0 && l.History[len(l.History)-1].Change.Kind.IsRoutine()
 }

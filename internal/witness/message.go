@@ -131,7 +131,7 @@ type logVote struct {
 	Report *topology.Report `json:"report,omitempty"`
 }
 
-// trimDeferral asks the leader to commit no trim of Log for Duration, or until it has committed another change.
+// trimDeferral asks the leader to commit no trim or writer fence of Log for Duration, or until it has committed another change.
 type trimDeferral struct {
 	Log      ids.LogID     `json:"log,omitempty"`
 	Duration time.Duration `json:"duration_ns"`
@@ -191,8 +191,8 @@ func (c *Core) dispatchMessage(from wire.Endpoint, content message) {
 
 func (c *Core) handleForward(changes []topology.Change, decidedOn *basis) {
 	for _, change := range changes {
-		if log := c.replica.Logs[change.Log]; log != nil && change.Kind != topology.KindTrim && log.endsWithTrim() {
-			c.deferTrims(change.Log, roundTimeout) // If that trim ended its epoch, the sender's next attempt succeeds.
+		if log := c.replica.Logs[change.Log]; log != nil && !change.Kind.IsRoutine() && log.endsWithRoutineChange() {
+			c.deferTrims(change.Log, roundTimeout) // If that change ended its epoch, the sender's next attempt succeeds.
 		}
 	}
 	c.queueChanges(slices.DeleteFunc(slices.Clone(changes), c.holdSwitchover), decidedOn)

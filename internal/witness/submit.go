@@ -225,7 +225,7 @@ func (c *Core) tickSubmissions() {
 }
 
 func (c *Core) requestTrimDeferral(pending *submission, duration time.Duration) {
-	if change := &pending.request.Change; change.Kind != topology.KindTrim {
+	if change := &pending.request.Change; !change.Kind.IsRoutine() {
 		c.sendToLeader(message{DeferTrims: &trimDeferral{change.Log, duration}})
 	}
 }

@@ -220,3 +220,17 @@ func TestRetryOfAStoredAppendGetsItsOffsetAtEitherLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestTrimInsideASegmentOfAnEarlierSizeEndsMaxBytes(t *testing.T) {
+	runScenario(t, func(p *parameters) { keepHistory(p); p.policy.SegmentBytes = 1 << 20 }, func(c *scenario) {
+		c.saveBytes(64 << 10)
+		trimmed := c.getNewestTimeline().getSavedOffset() - 1
+		c.setPolicy("segment_bytes", "4KiB")
+		c.saveBytes(1 << 10)
+		c.setPolicy("max_bytes", "32KiB")
+		c.waitForMaxBytes()
+		c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: trimmed})
+		c.waitForWrites()
+		c.setPolicy("max_bytes", "0")
+	})
+}

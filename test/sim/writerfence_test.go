@@ -210,3 +210,19 @@ func TestOnlyTheFirstWriterFenceWaitsForTheArchive(t *testing.T) {
 		}
 	})
 }
+
+// The removal waits for the reply of the silent witness, within one epoch.
+func TestFrequentWriterFencesDoNotStarveAWitnessRemoval(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		silent := c.witnesses[4]
+		silent.pauseProcess()
+		leader := c.waitForWitnessLeader(c.witnesses[:4]...)
+		removal := c.submitChange(leader, topology.Change{Kind: topology.KindRemoveWitness, Name: silent.Name})
+		for !removal.isAnswered {
+			c.submitChange(leader, topology.Change{Kind: topology.KindFenceWriters})
+			c.runFor(50 * time.Millisecond)
+		}
+		c.require(removal.isCommitted, "the removal ended with %v", removal.err)
+		c.runFor(time.Second)
+	})
+}

@@ -203,7 +203,7 @@ func (c *Client) SubmitAcrossTrims(ctx context.Context, change topology.Change) 
 		history, _ := c.GetHistory(ctx) // Without it, the refusal stands.
 		refusedEpoch := change.IfEpoch
 		for _, entry := range history {
-			if entry.Change.IfEpoch == change.IfEpoch && (entry.Change.Kind == topology.KindTrim || entry.Change.Kind == topology.KindFenceWriters) {
+			if entry.Change.IfEpoch == change.IfEpoch && entry.Change.Kind.IsRoutine() {
 				change.IfEpoch = entry.Epoch
 			}
 		}

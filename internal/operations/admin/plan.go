@@ -127,6 +127,7 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 	if plan.previous.WriterFence.IsSet && plan.next.ForcedTerm != plan.previous.ForcedTerm {
 		plan.addNote("the writer token becomes invalid, so the log takes no append until its application sets a new writer fence")
 	}
+	plan.describeConsumers()
 	plan.describeReusedOffsets()
 	plan.describeArchiveChange()
 	plan.describeHistoryLoss()

@@ -175,6 +175,9 @@ func (k Kind) GetOrigin() Origin { return findRule(k).origin }
 // IsOverride reports whether the kind is an operator's forced appointment.
 func (k Kind) IsOverride() bool { return k == KindTrustDisks || k == KindAllowDataLoss }
 
+// IsRoutine reports whether applications make changes of this kind at any rate, so that they must yield to all others.
+func (k Kind) IsRoutine() bool { return k == KindTrim || k == KindFenceWriters }
+
 // AppointNobody is the Value of an override that may only recover the witnesses.
 const AppointNobody = "appoint_nobody"
 
