@@ -1,5 +1,7 @@
 # The fence passes only on proof
 
+Partly replaced: [the fence now fails closed](postgres-fence-fails-closed.md), and refuses a running server that is not pinned.
+
 ## The problem
 
 At 14876c23 the receiver polled the server's settings, and the fence passed for a silent server if the last poll had stored no exception. That is no proof: one reload after the poll lets commits bypass the log.

@@ -95,11 +95,9 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 				return err
 			}
 			defer logClient.Close()
-			if mayBeNameOfOtherLog(command, options.ApplicationName) {
+			if refusal := refuseNameOfOtherLog(command, options.ApplicationName); refusal != nil {
 				if bounds, err := logClient.GetBounds(command.Context()); err == nil && bounds.SavedOffset == 0 { // Receive reports any error.
-					if err := refuseNameOfOtherLog(command, options.ApplicationName); err != nil {
-						return err
-					}
+					return refusal
 				}
 			}
 			logger, stopLogger := startLogger(command.ErrOrStderr(), newTextHandler)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -52,9 +53,8 @@ it drops a host that may have the database, whose commits then stop.`,
 			if current.Database != nil {
 				keepOmittedSettings(flags, &database, current.Database, isDefaultLog(getLogName(command)))
 			}
-			isNewName := current.Database == nil || current.Database.ApplicationName != database.ApplicationName
-			if isNewName && mayBeNameOfOtherLog(command, database.ApplicationName) {
-				if err := refuseNameOfOtherLog(command, database.ApplicationName); err != nil {
+			if name := database.ApplicationName; current.Database == nil || current.Database.ApplicationName != name {
+				if err := cmp.Or(refuseNameOfOtherLog(command, name), refuseNameOfDefaultLog(command, adminClient, name)); err != nil {
 					return err
 				}
 			}

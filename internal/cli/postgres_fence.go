@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/hint"
 	"github.com/epochlog/epochlog/internal/postgres/fence"
 	"github.com/epochlog/epochlog/internal/units"
@@ -25,9 +26,9 @@ func newPostgresFenceCommand() *cobra.Command {
 timeline, so that no further COMMIT returns on the old primary. The receiver
 continues once it reaches a promoted server. Repeating the command is safe.
 
-It needs proof that the old primary's commits wait for the log: a check of the
-running server, its saved shutdown, or a stored check of a server whose settings
-are on its command line; see 'postgres wrap'. It refuses for each exception,
+It needs proof that the old primary's commits wait for the log: its saved
+shutdown, or a check of a server whose settings are on its command line; see
+'postgres wrap'. It refuses for each exception,
 unless --accept-async names it here or for the receiver. Here, "server" names the
 old primary's own settings, and "unverified" the lack of that proof.
 
@@ -61,6 +62,8 @@ promote another replica, or run this command with --lift.`,
 			}
 			if errors.Is(err, fence.ErrNotFenced) {
 				return withExitStatus(exitRefused, err)
+			} else if errors.Is(err, fence.ErrUnconfirmed) && !errors.Is(err, client.ErrUnknown) {
+				return withExitStatus(exitError, err)
 			} else if err != nil {
 				return withOutcomeStatus(err)
 			}

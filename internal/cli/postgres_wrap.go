@@ -17,7 +17,7 @@ func newPostgresWrapCommand() *cobra.Command {
 		Long: `Fill OUTPUT_DIRECTORY with links to PostgreSQL's programs, and with a postgres and
 a pg_ctl that put synchronous_standby_names and synchronous_commit on the server's
 command line. No file and no ALTER SYSTEM can then change them, which lets
-'postgres fence' pass after the server's host is lost.
+'postgres fence' pass without the server's shutdown.
 
 Run it on every database host, make OUTPUT_DIRECTORY the bin_dir of Patroni, and
 restart each server. Repeating the command replaces the wrapper. Each log needs a

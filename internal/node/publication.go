@@ -22,6 +22,9 @@ type publication struct {
 	role       atomic.Pointer[publishedRole]
 	// logEnd belongs to the committer.
 	logEnd observedEnd
+	// hasUnrecordedOutage is true from the end of an outage of a log of WAL until its primary has recorded that in the log.
+	// No receiver may have seen the database meanwhile, so its last check is no proof for a PostgreSQL fence.
+	hasUnrecordedOutage atomic.Bool
 }
 
 // observedEnd is an end of the node's log, and when it was first published.
@@ -46,6 +49,7 @@ type publishedRole struct {
 // publish stores the view first, so that a new location never has an older saved offset.
 func (r *Replica) publish(now time.Time, hasLocationChange bool) {
 	view := r.core.GetReadView(now)
+	r.reviewOutage(&view)
 	r.viewMutex.Lock()
 	r.view = view
 	r.sharedView.Store(nil)

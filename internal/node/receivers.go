@@ -67,7 +67,11 @@ func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
 
 // answerReceiver returns the reply to a message of wire.ServiceReceiver.
 func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
+	if status.State == wire.ReceiverQuery && !r.awaitRecordedOutage(ctx, wire.ReceiverReportInterval) {
+		return &wire.ReceiverStatus{State: wire.ReceiverQuery}
+	}
 	if status.State == wire.ReceiverNodeQuery {
+		r.awaitRecordedOutage(ctx, receiverQueryTimeout) // A session that begins earlier would make that append conflict.
 		view := r.GetReadView()
 		reply := &wire.ReceiverStatus{
 			NodeTime: time.Now(), FirstStoredOffset: view.GetStoredFirst(), MaxRecordBytes: r.GetLocation().MaxRecordBytes,

@@ -179,6 +179,7 @@ func (c *session) finishAppend() {
 	request.LogKind = c.conn.Hello.LogKind
 	if refusal == nil && request.LogKind == topology.LogKindPostgres { // A log of WAL refuses the writers of any other kind.
 		refusal = r.checkFenceChange(&c.conn.Peer, message.Payload)
+		request.MustKeepFence = r.checkAccess(&c.conn.Peer, topology.RightFence) != nil
 	}
 	switch cost := getAppendCost(len(message.Payload)); {
 	case refusal != nil:

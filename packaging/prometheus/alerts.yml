@@ -65,7 +65,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "After the loss of the database's host, a failover would be refused; epochlog check says why"
+          summary: "The database is not pinned, so a failover would be refused; epochlog check says why"
       - alert: EpochlogDatabaseAhead
         expr: max by (job) (epochlog_postgres_ahead_bytes > 1024 ^ 3)
         for: 5m

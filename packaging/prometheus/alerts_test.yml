@@ -38,7 +38,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: epochlog, severity: warning}
             exp_annotations:
-              summary: "After the loss of the database's host, a failover would be refused; epochlog check says why"
+              summary: "The database is not pinned, so a failover would be refused; epochlog check says why"
       - {eval_time: 10m, alertname: EpochlogDatabaseNotPinned}
       - {eval_time: 10m, alertname: EpochlogDatabaseDetached}
       - {eval_time: 17m, alertname: EpochlogDatabaseNotSynchronous}

@@ -40,7 +40,7 @@ func TestPostgresRunningProcedureKeepsACorrectedSetting(t *testing.T) {
 	require.NoError(t, <-result)
 	f.awaitDatabase("synchronous", isSynchronous)
 	require.NoError(t, idle.Ping(t.Context())) // An idle connection is no exception.
-	f.cluster.MustRun("", "postgres", "fence")
+	f.expectFenceOnlyAfterShutdown(primary)
 }
 
 func TestPostgresCorrectedStandbyNamesCountOnceCommitsWait(t *testing.T) {
@@ -57,7 +57,7 @@ func TestPostgresCorrectedStandbyNamesCountOnceCommitsWait(t *testing.T) {
 	resume()
 	f.awaitDatabase("synchronous", isSynchronous)
 	primary.awaitCondition("count(*) = 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
-	f.cluster.MustRun("", "postgres", "fence")
+	f.expectFenceOnlyAfterShutdown(primary)
 }
 
 // The stream ends before its first check, whose connection the proxy holds.

@@ -43,7 +43,7 @@ func TestPostgresFenceSeesASettingThatChangesWhileItWaits(t *testing.T) {
 	standby.awaitCondition("pg_get_wal_replay_pause_state() = 'paused'")
 	primary.execute("INSERT INTO commits VALUES (1)")
 	fence := startProcess(t, clustertest.NewCommand(context.WithoutCancel(t.Context()), t, "--context", f.cluster.GetContextPath(),
-		"postgres", "fence", "--dsn", standby.dsn), syscall.SIGKILL)
+		"postgres", "fence", "--dsn", standby.dsn, "--accept-async", "unverified"), syscall.SIGKILL)
 	f.awaitCheck(2, "fenced for a promotion")
 	standby.stopStreaming()
 	primary.changeSetting("synchronous_commit", "local")

@@ -177,7 +177,7 @@ func TestPostgresReceiverAndFenceLogInWithAClientCertificate(t *testing.T) {
 	f.startReceiver(&server{dsn: text})
 	database.execute("INSERT INTO commits DEFAULT VALUES")
 	// The fence asks whether the server is a replica only once it has logged in.
-	f.expectStatus(3, "not in recovery", "", "postgres", "fence", "--dsn", text)
+	f.expectStatus(3, "not in recovery", "", "postgres", "fence", "--dsn", text, "--accept-async", "unverified")
 }
 
 // It changes the process's environment, so it is not parallel.

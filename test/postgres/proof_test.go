@@ -33,6 +33,14 @@ func (f *fixture) startUnpinnedPrimary() (*server, *process) {
 	return primary, receiver
 }
 
+// expectFenceOnlyAfterShutdown takes an unpinned primary that has no exception.
+func (f *fixture) expectFenceOnlyAfterShutdown(primary *server) {
+	f.t.Helper()
+	f.expectStatus(3, "commits: "+primary.getAddress()+" is not pinned", "", "postgres", "fence")
+	primary.stop(syscall.SIGINT)
+	f.cluster.MustRun("", "postgres", "fence")
+}
+
 // startProxiedReceiver returns once a COMMIT has returned through the proxy.
 func (f *fixture) startProxiedReceiver(primary *server) (*proxy, *process) {
 	link := startProxy(f.t, primary.getAddress())

@@ -1,9 +1,12 @@
 package postgres
 
 import (
+	"log/slog"
+	"sync"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/postgres/receiver"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -21,7 +24,7 @@ func TestPostgresNamedLogTakesNoNameOfAnotherLog(t *testing.T) {
 	}
 
 	for _, command := range [][]string{{"postgres", "attach", "--host", primary.getAddress()}, {"postgres", "receive", "--dsn", primary.dsn}} {
-		f.expectStatus(2, "belongs to log orders", "", append(command, "--slot", "epochlog_orders", "--application-name", "Epochlog_Orders")...)
+		f.expectStatus(2, "belongs to a named log", "", append(command, "--slot", "epochlog_orders", "--application-name", "Epochlog_Later")...)
 	}
 
 	// A log that was renamed has such a configuration.
@@ -36,11 +39,27 @@ func TestPostgresNamedLogTakesNoNameOfAnotherLog(t *testing.T) {
 	primary.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE application_name = 'epochlog_billing'")
 }
 
-// startUnawareReceiver starts a receiver of `default` whose certificate reaches no other log, so it can take the name of one.
-func (f *fixture) startUnawareReceiver(source *server, arguments ...string) {
-	contextPath := f.issueBundle("writer", "unaware")
-	f.cluster.MustRun("", "access", "grant", "unaware", "--log", "default", "--rights", "read,append")
-	startReceiver(f.t, contextPath, source, arguments...)
+// startUnawareReceiver starts a receiver of `default` with the name of the log orders, as an earlier release allowed.
+func (f *fixture) startUnawareReceiver(source *server, slot string) {
+	logClient := f.newPostgresClient()
+	options := receiver.ReceiveOptions{DSN: source.dsn, Slot: slot, ApplicationName: "epochlog_orders", Logger: slog.New(slog.DiscardHandler)}
+	var receiving sync.WaitGroup
+	f.t.Cleanup(receiving.Wait)
+	receiving.Go(func() {
+		if err := receiver.Receive(f.t.Context(), logClient, options); err != nil {
+			f.t.Errorf("the receiver failed: %v", err)
+		}
+	})
+}
+
+func TestPostgresNamedLogIsNotAttachedWhileDefaultHasItsName(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	database := topology.Database{Hosts: []string{"127.0.0.1:1"}, User: "postgres", SSLMode: "disable", Slot: "s", ApplicationName: "epochlog_orders"}
+	_, err := f.cluster.GetAdmin().Submit(f.cluster.NewContext(), topology.Change{Kind: topology.KindSetDatabase, Database: &database})
+	require.NoError(t, err)
+	f.cluster.CreateLogs("orders")
+	f.forLog("orders").expectStatus(2, "the log default has the application name", "", "postgres", "attach", "--host", "127.0.0.1:1")
 }
 
 // Either receiver can confirm a COMMIT, so a fence of one log stops none.
@@ -49,7 +68,7 @@ func TestPostgresFenceRefusesAReceiverOfTheSameNameWithAnotherSlot(t *testing.T)
 	f := newFixture(t, nil)
 	f.cluster.CreateLogs("orders")
 	primary := f.startNamedDatabase("orders")
-	f.startUnawareReceiver(primary, "--application-name", "epochlog_orders")
+	f.startUnawareReceiver(primary, "epochlog")
 	primary.awaitCondition("count(*) = 2 FROM pg_stat_replication WHERE application_name = 'epochlog_orders' AND state = 'streaming'")
 	f.expectStatus(3, "standby:epochlog_orders", "", "postgres", "fence", "--log", "orders")
 }
@@ -61,7 +80,7 @@ func TestPostgresFenceRefusesWhileAnotherLogHasTheSlot(t *testing.T) {
 	primary, orders := f.startNamedDatabase("orders"), f.forLog("orders")
 	orders.cluster.MustRun("", "postgres", "detach", "--yes", "--wait")
 	primary.awaitSynchronousStandbys(0)
-	f.startUnawareReceiver(primary, "--slot", "epochlog_orders", "--application-name", "epochlog_orders")
+	f.startUnawareReceiver(primary, "epochlog_orders")
 	primary.execute("INSERT INTO commits VALUES (1)")
 	f.expectStatus(3, "has confirmed WAL that this log lacks", "", "postgres", "fence", "--log", "orders")
 }

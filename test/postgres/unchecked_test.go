@@ -41,7 +41,7 @@ func TestPostgresUnseenReloadCountsUntilTheLogHasTheEarlierWAL(t *testing.T) {
 			f.expectStatus(3, "--accept-async", "", "postgres", "fence")
 			resume()
 			f.awaitDatabase("synchronous", isSynchronous)
-			f.cluster.MustRun("", "postgres", "fence")
+			f.expectFenceOnlyAfterShutdown(primary)
 		})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"cmp"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -72,15 +71,7 @@ func (g *Guard) CheckWriter(committed, writerKind topology.LogKind, mayHoldWAL f
 // ClassifyLog goes by the first record, since a receiver never started after
 // another writer's. The kind stays unknown while that record is damaged.
 func ClassifyLog(log *wal.Log, first ids.Offset, end ids.Position) topology.LogKind {
-	start, err := log.Seek(first)
-	if err != nil {
-		return topology.LogKindUnknown
-	}
-	encoded, err := log.Read(nil, start.Position, end, 0)
-	if err != nil {
-		return topology.LogKindUnknown
-	}
-	batch, err := record.Parse(encoded)
+	batch, err := readBatch(log, first, end)
 	if err != nil {
 		return topology.LogKindUnknown
 	}

@@ -16,6 +16,8 @@ type Request struct {
 	wire.Append
 	// LogKind is the kind of log that the writer declared, if any.
 	LogKind topology.LogKind
+	// MustKeepFence marks a writer of WAL that lacks topology.RightFence.
+	MustKeepFence bool
 	// MayKeepPayload lets Submit take the payload's memory instead of copying it.
 	MayKeepPayload bool
 	// HasFlowControl marks a writer that bounds its unanswered appends and cannot retry one. Limits and overload only delay it.
@@ -127,6 +129,9 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 		if refusal == nil {
 			refusal = p.checkCondition(request)
 		}
+		if refusal == nil && request.MustKeepFence {
+			refusal = p.checkKeptFence(request)
+		}
 		if refusal != nil {
 			p.refuseWhenConfirmed(now, request, refusal)
 			return
@@ -136,6 +141,9 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 			return
 		}
 		p.limiter.charge(len(request.Payload))
+		if request.LogKind == topology.LogKindPostgres {
+			p.walTail.tail = p.walTail.tail.AddPayload(request.Payload)
+		}
 		if p.sequencer.isBatchEmpty() {
 			p.node.requestFlush()
 		}

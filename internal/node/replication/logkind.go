@@ -6,6 +6,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/logkind"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // CountReceivers adds delta to the number of connections that declare
@@ -46,6 +47,50 @@ func (p *primary) reviewLogKind() {
 			if p == node.primary {
 				p.kindGuard.FinishClassification(node.GetConfiguration().LogKind, kind)
 				p.updateRefusal(now)
+			}
+		},
+	})
+}
+
+// walTail is the tail of a log of WAL. It has the appends of this term, and the earlier records only once a writer has needed them.
+type walTail struct {
+	tail                logkind.Tail
+	isLoading, isLoaded bool
+}
+
+// checkKeptFence refuses an append that would start or end a PostgreSQL fence by its WAL.
+func (p *primary) checkKeptFence(request *Request) *wire.Error {
+	if p.mayHoldWAL() { // The log is new, or was started over.
+		p.walTail.tail, p.walTail.isLoaded = logkind.Tail{}, true
+	}
+	switch state := &p.walTail; {
+	case !state.isLoaded && !state.tail.IsKnown():
+		p.loadWALTail()
+		return wire.NewError(wire.CodeUnavailable, "the primary is reading its last records, to learn whether they are fenced")
+	case !state.tail.KeepsFence(request.Payload):
+		return wire.NewError(wire.CodeForbidden, "the append would start or end a PostgreSQL fence, which needs the right %s", topology.RightFence)
+	}
+	return nil
+}
+
+// loadWALTail leaves the tail unknown if the read fails, so that the next append repeats it.
+func (p *primary) loadWALTail() {
+	if p.walTail.isLoading {
+		return
+	}
+	p.walTail.isLoading = true
+	end, trimOffset := p.sequencer.end, p.node.getUntrimmedOffset()
+	var earlier logkind.Tail
+	var err error
+	p.node.startDiskRequest(&DiskRequest{
+		Kind: DiskRead, IsUrgent: true,
+		run: func(disk *Disk) error {
+			earlier, err = logkind.ReadTail(disk.Log, max(trimOffset, disk.Log.GetState().First.Offset), end)
+			return nil
+		},
+		complete: func(time.Time, error) {
+			if p.walTail.isLoading = false; err == nil && !p.walTail.isLoaded {
+				p.walTail.tail, p.walTail.isLoaded = p.walTail.tail.AddEarlier(earlier), true
 			}
 		},
 	})

@@ -53,6 +53,7 @@ type primary struct {
 	// sealedAt is the time of the latest batch.
 	sealedAt   time.Time
 	kindGuard  logkind.Guard
+	walTail    walTail
 	switchover commitset.Switchover
 }
 

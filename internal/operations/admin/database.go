@@ -29,7 +29,7 @@ type DatabaseStatus struct {
 	// Synchronous is true if commits wait for the log. If it is false, Detail names the
 	// setting. It is nil if they cannot all be read, and Detail then says why.
 	Synchronous *bool `json:"synchronous"`
-	// UnpinnedReason, if set, names the settings that can change without a restart. A fence then fails if the server does not answer.
+	// UnpinnedReason, if set, names the settings that can change without a restart. A fence then needs its shutdown.
 	UnpinnedReason string `json:"unpinned_reason,omitempty"`
 	// AcceptedExceptions names the settings whose commits do not wait, as the operator has accepted.
 	AcceptedExceptions []string `json:"accepted_exceptions,omitempty"`
@@ -160,7 +160,7 @@ func diagnoseDatabase(status *Status) (findings findingList) {
 	}
 	if database.UnpinnedReason != "" {
 		findings.add(SeverityWarning, "database_unpinned", "epochlog postgres wrap --help",
-			"after the loss of the database at %s, a failover would be refused, since its settings could change unseen: "+
+			"unless the database at %s is shut down first, a failover would be refused, since its settings could change unseen: "+
 				"%s, expected \"command line\"",
 			database.Server, database.UnpinnedReason)
 	}
@@ -229,7 +229,7 @@ func assessDatabase(status *Status, committed *topology.View) Progress {
 		return newDone("%s streams from %s, but %s", status.Primary, status.Database.Server, status.Database.Detail)
 	case status.Database.UnpinnedReason != "":
 		return newDone("%s streams from %s, whose commits wait for the log; "+
-			"after its loss a failover would be refused, as `epochlog check` explains", status.Primary, status.Database.Server)
+			"unless it is shut down first, a failover would be refused, as `epochlog check` explains", status.Primary, status.Database.Server)
 	default:
 		return newDone("%s streams from %s, whose commits wait for the log", status.Primary, status.Database.Server)
 	}

@@ -77,7 +77,7 @@ func (c *Catalog) SplitChanges(changes []walformat.CatalogChange) (included, pen
 		var isIncluded bool
 		switch {
 		case change.TransactionID != 0:
-			isIncluded = int32(change.TransactionID-c.nextTransactionID) < 0 && !slices.Contains(c.runningTransactionIDs, change.TransactionID)
+			isIncluded = c.hasTransaction(change.TransactionID)
 		case change.Time == 0:
 			change.Time = c.time
 		default:
@@ -90,6 +90,10 @@ func (c *Catalog) SplitChanges(changes []walformat.CatalogChange) (included, pen
 		}
 	}
 	return included, pending
+}
+
+func (c *Catalog) hasTransaction(id uint32) bool {
+	return int32(id-c.nextTransactionID) < 0 && !slices.Contains(c.runningTransactionIDs, id)
 }
 
 // HasUnseenState reports whether the catalog had a state between the changes, which a check before and one after them do not show.

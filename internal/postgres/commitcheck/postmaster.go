@@ -43,8 +43,8 @@ type Postmaster struct {
 	HasPrivilege bool
 }
 
-// ReadPostmaster needs a connection of pgserver.ConnectSQL to a primary.
-func ReadPostmaster(ctx context.Context, server *pgserver.Server) (Postmaster, error) {
+// ReadPostmaster needs a connection of pgserver.ConnectSQL to a primary. stored is the log's state.
+func ReadPostmaster(ctx context.Context, server *pgserver.Server, stored logview.SourceState) (Postmaster, error) {
 	row, err := server.QueryRow(ctx, postmasterQuery, 7)
 	if err != nil {
 		return Postmaster{}, err
@@ -56,7 +56,9 @@ func ReadPostmaster(ctx context.Context, server *pgserver.Server) (Postmaster, e
 	if read.replayedLSN, err = pglogrepl.ParseLSN(string(row[6])); err != nil {
 		return Postmaster{}, err
 	}
-	read.StartedAt = string(row[5])
+	if read.StartedAt = string(row[5]); stored.IsPinned && stored.StartedAt == read.StartedAt {
+		read.UnpinnedReason = "" // A default of this connection may hide the command line, which cannot have changed.
+	}
 	if !read.HasPrivilege {
 		read.Exceptions = newUnverified("the role %s cannot see the server's other standbys and connections; "+
 			"run GRANT pg_read_all_stats TO %[1]s", row[4])
@@ -82,7 +84,7 @@ func (p Postmaster) IsPinned() bool { return p.UnpinnedReason == "" }
 // IsUnchangedSince reports whether the server has had its present settings since the check that stored state.
 // Otherwise they say nothing about the WAL before FlushedLSN.
 func (p Postmaster) IsUnchangedSince(state logview.SourceState) bool {
-	return p.IsPinned() && state.IsPinned && p.StartedAt == state.StartedAt || p.ReloadedAt == state.ReloadedAt
+	return p.IsPinned() && p.StartedAt == state.StartedAt || p.ReloadedAt == state.ReloadedAt
 }
 
 // HasRunSince reports whether this postmaster has certainly written all WAL from lsn on.

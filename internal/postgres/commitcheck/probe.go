@@ -3,7 +3,6 @@ package commitcheck
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/postgres/logview"
@@ -22,13 +21,17 @@ type Probe struct {
 	// IsSuccessor is true if it is the old primary, but on a descendant of that timeline.
 	IsSuccessor bool
 
-	// UnsavedChangeLSN is that of the change which ScanUnsavedWAL has found, or 0.
-	UnsavedChangeLSN walformat.LSN
+	// UnpinnedReason is that of a primary's Postmaster.
+	UnpinnedReason string
 
-	systemID   walformat.SystemID
-	timeline   walformat.Timeline
-	catalog    Catalog
-	isUnpinned bool
+	systemID walformat.SystemID
+	timeline walformat.Timeline
+	catalog  Catalog
+	// startedAt is that of a primary's Postmaster. isComplete is true once all of the source's unsaved WAL is scanned.
+	startedAt  string
+	isComplete bool
+	// isFormerSource is the result of ScanFormerSource.
+	isFormerSource bool
 }
 
 // ProbeServer checks a server that may be the old primary. stored is the state of view. It finds nothing on a server of another database.
@@ -72,14 +75,18 @@ func ProbeSettings(ctx context.Context, host pgserver.Host, receiverName string)
 	probe.systemID, probe.timeline = checked.SystemID, checked.Flushed.Timeline
 	var queried *pgserver.Server
 	if _, queried, probe.Err = probe.readSettings(ctx, checked, receiverName); probe.Err == nil {
+		if row, err := queried.QueryRow(ctx, pgserver.StartTimeQuery, 1); err == nil {
+			probe.startedAt = string(row[0])
+		}
 		_ = queried.Conn.Close(ctx)
 	}
 	return probe
 }
 
-// IsOfLog reports whether ProbeSettings has found the database and the timeline of view.
-func (p *Probe) IsOfLog(view *logview.View) bool {
-	return p.systemID == view.SystemID && p.timeline == view.Last.Timeline
+// IsOfLog reports whether ProbeSettings has found the source of view at host. stored is the state of view.
+func (p *Probe) IsOfLog(view *logview.View, stored logview.SourceState, host string) bool {
+	isSameServer := host == stored.Host || p.startedAt != "" && p.startedAt == stored.StartedAt
+	return isSameServer && p.systemID == view.SystemID && p.timeline == view.Last.Timeline
 }
 
 // Merge returns the findings of two calls of ProbeSettings, or those of next if it has found another server.
@@ -114,40 +121,6 @@ func (p *Probe) readSettings(
 	return current, queried, nil
 }
 
-// ScanUnsavedWAL follows ProbeServer. It adds an exception if the WAL that the log lacks has a change of the catalog that has taken
-// effect. The COMMIT of that change did not wait, and the catalog need not show its result any more.
-func (p *Probe) ScanUnsavedWAL(ctx context.Context, view *logview.View, checked *pgserver.Server) {
-	if !p.IsSource && !p.IsSuccessor || p.Err != nil || logview.HasException(p.Exceptions, logview.UnverifiedException) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, pgserver.SettingsTimeout)
-	defer cancel()
-	from := getUnsavedStart(view, checked)
-	for scanner := view.ResumeScanner(ctx, checked.Format, checked.History, from); from < checked.Flushed.LSN; {
-		to := min(checked.GetSegmentStart(from)+checked.SegmentBytes, checked.Flushed.LSN)
-		wal, err := checked.ReadWAL(ctx, from, to)
-		if err != nil {
-			p.Err = fmt.Errorf("the log lacks WAL from %s, which could not be read: %w", from, err)
-			return
-		}
-		if included, _ := p.catalog.SplitChanges(scanner.Scan(from, wal)); len(included) > 0 {
-			p.UnsavedChangeLSN = included[0].LSN
-			p.Exceptions = append(p.Exceptions, newUnverified("the log lacks WAL from %s, in which a default of a role or database, "+
-				"or a subscription, was changed without waiting for the log", included[0].LSN)...)
-			return
-		}
-		from = to
-	}
-}
-
-// getUnsavedStart returns the start of the WAL that the log lacks. checked is on the log's timeline or a descendant.
-func getUnsavedStart(view *logview.View, checked *pgserver.Server) walformat.LSN {
-	if len(checked.History) > len(view.History) {
-		return min(view.Last.GetEnd().LSN, checked.History[len(view.History)].Begin)
-	}
-	return view.Last.GetEnd().LSN
-}
-
 // readPrimary keeps what it has read before a failure.
 func (p *Probe) readPrimary(
 	ctx context.Context, view *logview.View, stored logview.SourceState, checked *pgserver.Server, receiverName string,
@@ -157,11 +130,11 @@ func (p *Probe) readPrimary(
 		return err
 	}
 	defer func() { _ = queried.Conn.Close(ctx) }()
-	postmaster, err := ReadPostmaster(ctx, queried)
+	postmaster, err := ReadPostmaster(ctx, queried, stored)
 	if err != nil {
 		return err
 	}
-	p.isUnpinned = !postmaster.IsPinned()
+	p.UnpinnedReason, p.startedAt = postmaster.UnpinnedReason, postmaster.StartedAt
 	// ServerException covers the WAL that the log lacks.
 	isAsync := logview.HasException(p.Exceptions, logview.ServerException) || slices.Contains(stored.ExceptionNames, logview.ServerException)
 	hasUnsavedWAL := p.IsSuccessor || p.IsSource && postmaster.FlushedLSN > view.Last.GetEnd().LSN
@@ -181,7 +154,8 @@ func (p *Probe) readPrimary(
 }
 
 // StoreResult adds the result to state, which is that of view, and saves it if it has changed, so that it outlasts the server.
-// It removes no exception. The log may lack the commits that one has let pass, until a receiver streams again.
+// It removes no exception but the mark of an unobserved period.
+// The log may lack the commits that one has let pass, until a receiver streams again.
 func (p *Probe) StoreResult(ctx context.Context, log logview.ReceiverLog, view *logview.View, state *logview.SourceState) error {
 	previous := state.EncodeJSON()
 	switch {
@@ -189,16 +163,19 @@ func (p *Probe) StoreResult(ctx context.Context, log logview.ReceiverLog, view *
 		for _, exception := range wire.BoundExceptions(slices.Clone(p.Exceptions)) {
 			state.AddExceptionName(exception.Name)
 		}
-		state.Defaults, state.IsPinned = p.catalog.addDefaults(state.Defaults), state.IsPinned && !p.isUnpinned
+		state.Defaults, state.IsPinned = p.catalog.addDefaults(state.Defaults), state.IsPinned && p.UnpinnedReason == ""
+		if p.isComplete {
+			state.TakeUnobserved()
+		}
 		if view.HasSourceShutDown(ctx, *state) {
 			state.RunningLSN = view.Last.GetEnd().LSN
 		}
+	case p.isFormerSource:
+		state.TakeUnobserved()
 	case p.IsSuccessor && len((&wire.ReceiverStatus{Exceptions: p.Exceptions, AcceptedNames: state.AcceptedNames}).ListUnaccepted()) > 0:
 		// Its pin is no proof after its loss. Its address may have changed, so it may be any of the successors.
-		state.Successors, state.IsPinned = slices.Clone(state.Successors), state.IsPinned && state.Timeline != p.timeline
-		for index := range state.Successors {
-			state.Successors[index].IsPinned = false
-		}
+		state.IsPinned = state.IsPinned && state.Timeline != p.timeline
+		state.UnpinSuccessors()
 	}
 	if state.EncodeJSON() == previous {
 		return nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -28,21 +27,23 @@ import (
 const (
 	fenceApplicationName = "epochlog fence"
 	replayPollInterval   = 100 * time.Millisecond
-	// maxCheckAge is how long the wait for a lag, saving and replaying may take before the old primary is checked again.
-	maxCheckAge = time.Second
 	// replayStallTimeout is how long a replica may replay nothing and receive nothing before its walreceiver is restarted.
 	// It doubles with each restart, since the next one must connect and receive its segment from the start.
 	replayStallTimeout = 500 * time.Millisecond
 )
 
-// ErrNotFenced marks a failure of Fence that saved no fence.
-var ErrNotFenced = errors.New("nothing was fenced")
+var (
+	// ErrNotFenced marks a failure of Fence that saved no fence.
+	ErrNotFenced = errors.New("nothing was fenced")
+	// ErrUnconfirmed marks a failure of Fence after it has saved the fence.
+	ErrUnconfirmed = errors.New("do not promote")
+)
 
 // Options configures Fence.
 type Options struct {
 	// DSN, if set, is the libpq connection string of the replica that will be promoted.
 	DSN string
-	// ApplicationName is the receiver's name in synchronous_standby_names.
+	// ApplicationName is the receiver's name in synchronous_standby_names, unless the log stores that.
 	ApplicationName string
 	// AcceptedNames lists the exceptions that are accepted besides the receiver's.
 	AcceptedNames []string
@@ -66,68 +67,142 @@ func getFenceState(a *logview.View) State {
 // Fence saves a record after which the log takes no WAL from a server on the
 // current timeline, so that server's commits no longer return. If options names
 // a replica, Fence then waits until it has replayed all WAL in the log.
-//
-// The record is appended without a condition, so a busy receiver cannot starve
-// it. A receiver's appends are conditional on their offsets: each one after the
-// fence is refused, and the receiver finds the fence when it rereads the log's end.
 func Fence(ctx context.Context, logClient *client.Client, options Options) (State, error) {
-	var candidate *replica
-	var oldPrimary assessment
-	a, err := OpenLastSection(ctx, logClient)
-	var connectErr error // The old primary is checked first, so that the log stores its exceptions.
-	if err == nil && options.DSN != "" {
-		if candidate, connectErr = connectReplica(ctx, options.DSN); connectErr == nil {
-			defer candidate.Conn.Conn().Close()
-			err = candidate.checkDatabase(ctx, a)
-		}
-	}
-	if err == nil {
-		oldPrimary, err = assessOldPrimary(ctx, logClient, options, candidate)
-	}
-	if err == nil {
-		options.AcceptedNames = slices.Concat(options.AcceptedNames, oldPrimary.AcceptedNames)
-		err = cmp.Or(oldPrimary.refuseUnaccepted(options.AcceptedNames), connectErr)
-	}
-	if err == nil && candidate != nil {
-		if err = candidate.checkPromotable(ctx, a, options); err == nil {
-			oldPrimary.addUncheckedTimeline(candidate.Flushed.Timeline)
-			err = oldPrimary.refuseUnaccepted(options.AcceptedNames)
-		}
-	}
+	a, stored, err := readStoredState(ctx, logClient)
 	if err != nil {
 		return State{}, fmt.Errorf("%w: %w", ErrNotFenced, err)
 	}
-	added := logview.Fence{Timeline: a.Last.Timeline, LogTime: math.MaxUint64} // The append sets that time.
-	if candidate != nil {
+	options.ApplicationName = cmp.Or(stored.ApplicationName, options.ApplicationName)
+	s := &assessor{logClient: logClient, options: options, hadFence: a.Fence.Timeline != 0, prober: prober{options: options}}
+	var connectErr error
+	if options.DSN != "" {
+		if s.candidate, connectErr = connectReplica(ctx, options.DSN); connectErr == nil {
+			defer s.candidate.Conn.Conn().Close()
+		}
+	}
+	if err := s.checkBeforeFence(ctx, a, connectErr); err != nil {
+		return State{}, fmt.Errorf("%w: %w", ErrNotFenced, err)
+	}
+	added := logview.Fence{Timeline: a.Last.Timeline}
+	if s.candidate != nil {
 		// The replica may follow a promoted server that no receiver has reached yet.
-		added = logview.Fence{Timeline: max(added.Timeline, candidate.Flushed.Timeline), Time: candidate.time}
+		added = logview.Fence{Timeline: max(added.Timeline, s.candidate.Flushed.Timeline), Time: s.candidate.time}
 	}
-	if a.Fence.Merge(added) != a.Fence {
-		if _, err := logClient.Append(ctx, logview.EncodeFence(a.Database, added)); err != nil {
-			return State{}, fmt.Errorf("save the fence: %w", err)
-		}
+	if err := saveFence(ctx, logClient, added); err != nil {
+		return State{}, fmt.Errorf("save the fence: %w", err)
 	}
-	confirmReplay := func() (State, error) {
-		state, err := awaitReplay(ctx, logClient, added.Timeline, candidate)
-		if err == nil && candidate != nil {
-			err = candidate.checkExceptions(ctx, a, options) // The WAL that it has replayed since may have changed a default.
-		}
-		return state, err
-	}
-	state, err := confirmReplay()
-	if err == nil && time.Since(oldPrimary.checkedAt) > maxCheckAge {
-		if err = recheckOldPrimary(ctx, logClient, options, candidate); err == nil {
-			state, err = confirmReplay()
-		}
-	}
-	if err == nil {
-		err = confirmStoredState(ctx, logClient, options, candidate, oldPrimary)
-	}
-	state.UnverifiedReason = oldPrimary.UnverifiedReason
+	state, err := s.confirmFence(ctx, added)
 	if err != nil {
-		return state, fmt.Errorf("do not promote: %w; to abort the promotion and let the old primary commit again, run `epochlog postgres fence --lift`", err)
+		return State{}, fmt.Errorf("%w: %w; to abort the promotion and let the old primary commit again, run `epochlog postgres fence --lift`",
+			ErrUnconfirmed, err)
 	}
 	return state, nil
+}
+
+// checkBeforeFence finds what it can while a refusal still leaves the old primary running. connectErr, which is that of the replica,
+// is reported after the old primary's check, so that the log stores its exceptions.
+func (s *assessor) checkBeforeFence(ctx context.Context, a *logview.View, connectErr error) error {
+	if s.candidate != nil {
+		if err := s.candidate.checkDatabase(ctx, a); err != nil {
+			return err
+		}
+	}
+	oldPrimary, err := s.assessOldPrimary(ctx)
+	if err != nil {
+		return err
+	}
+	s.options.AcceptedNames = slices.Concat(s.options.AcceptedNames, oldPrimary.AcceptedNames)
+	if err := cmp.Or(oldPrimary.refuseUnaccepted(s.options.AcceptedNames), connectErr); err != nil || s.candidate == nil {
+		return err
+	}
+	if err := s.candidate.checkPromotable(ctx, a, s.options); err != nil {
+		return err
+	}
+	oldPrimary.addUncheckedTimeline(s.candidate.Flushed.Timeline)
+	return oldPrimary.refuseUnaccepted(s.options.AcceptedNames)
+}
+
+// saveFence replaces an earlier fence, so that a replica which was promoted after that one is refused too.
+// Only the repetition of a fence that names no replica changes nothing, since it must admit the same servers.
+//
+// The first fence is appended without a condition, so a busy receiver cannot starve
+// it. A receiver's appends are conditional on their offsets: each one after the
+// fence is refused, and the receiver finds the fence when it rereads the log's end.
+func saveFence(ctx context.Context, logClient *client.Client, added logview.Fence) error {
+	for {
+		a, stored, err := readStoredState(ctx, logClient)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrNotFenced, err)
+		}
+		switch record := logview.EncodeFence(a.Database, added); {
+		case a.Last.Timeline > added.Timeline:
+			return fmt.Errorf("%w: %w", ErrNotFenced, checkFence(a, added))
+		case a.Fence.Timeline == 0:
+			_, err = logClient.Append(ctx, record)
+		case added.Time != 0 || len(stored.Successors) > 0:
+			_, err = logClient.AppendAfter(ctx, a.EndCursor, logview.EncodeMarker(a.Database, logview.KindLift, a.Fence.Timeline), record)
+		}
+		if !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// confirmFence waits for the replay, and then needs the whole proof again, since the old primary may have changed meanwhile.
+func (s *assessor) confirmFence(ctx context.Context, added logview.Fence) (State, error) {
+	acceptedReason := s.previous.UnverifiedReason
+	for {
+		replayedEnd, err := awaitReplay(ctx, s.logClient, added, s.candidate)
+		if err != nil {
+			return State{}, err
+		}
+		oldPrimary, err := s.assessOldPrimary(ctx)
+		if err == nil {
+			err = cmp.Or(checkFence(oldPrimary.view, added), oldPrimary.refuseUnaccepted(s.options.AcceptedNames))
+		}
+		if err != nil {
+			return State{}, err
+		} else if oldPrimary.view.Last.GetEnd() != replayedEnd {
+			continue
+		}
+		if s.candidate != nil {
+			err = s.confirmCandidate(ctx, oldPrimary)
+		}
+		if !errors.Is(err, client.ErrConflict) {
+			state := getFenceState(oldPrimary.view)
+			state.UnverifiedReason = cmp.Or(oldPrimary.UnverifiedReason, acceptedReason)
+			return state, err
+		}
+	}
+}
+
+// confirmCandidate checks the replica again, since the WAL that it has replayed may have changed a default, and stores it as the successor.
+func (s *assessor) confirmCandidate(ctx context.Context, oldPrimary *assessment) error {
+	if err := s.candidate.checkExceptions(ctx, oldPrimary.view, s.options); err != nil {
+		return err
+	}
+	if err := s.candidate.readProgress(ctx); err != nil {
+		return err
+	}
+	// A replica that is ahead of the log may show a later change, which hides the stored one.
+	oldPrimary.addUncheckedChanges(s.candidate.replayedLSN <= oldPrimary.view.Last.GetEnd().LSN)
+	if err := oldPrimary.refuseUnaccepted(s.options.AcceptedNames); err != nil {
+		return err
+	}
+	return s.candidate.storeSuccessor(ctx, logview.RemoteLog{Client: s.logClient}, oldPrimary)
+}
+
+// checkFence fails unless added is in force.
+func checkFence(a *logview.View, added logview.Fence) error {
+	switch {
+	case a.Last.Timeline > added.Timeline:
+		return fmt.Errorf("another server was promoted, and the log has moved from timeline %d to %d", added.Timeline, a.Last.Timeline)
+	case a.Fence.Timeline < added.Timeline:
+		return fmt.Errorf("the fence of timeline %d was lifted", added.Timeline)
+	case added.Time != 0 && a.Fence.Time != added.Time:
+		return errors.New("another fence was saved meanwhile, which may be for another replica")
+	}
+	return nil
 }
 
 // OpenLastSection is openArchive, but needs no other node than the primary if that stores the whole last section.
@@ -157,27 +232,19 @@ func refuseExceptions(consequence string, exceptions []wire.AsyncException, acce
 	return fmt.Errorf("%s: %s; correct that, or to accept the loss of such commits, pass %s", consequence, wire.DescribeExceptions(unaccepted), strings.Join(flags, " "))
 }
 
-// awaitReplay returns once timeline is fenced and candidate, if not nil, has
-// replayed the log. It confirms the log's end after the replica has reached it.
-func awaitReplay(ctx context.Context, logClient *client.Client, timeline walformat.Timeline, candidate *replica) (State, error) {
-	var replayedEnd walformat.Position
-	for {
-		a, err := OpenLastSection(ctx, logClient)
-		switch {
-		case err != nil:
-			return State{}, err
-		case a.Last.Timeline > timeline:
-			return State{}, fmt.Errorf("another server was promoted, and the log has moved from timeline %d to %d", timeline, a.Last.Timeline)
-		case a.Fence.Timeline < timeline:
-			return State{}, fmt.Errorf("the fence of timeline %d was lifted", timeline)
-		case candidate == nil || replayedEnd == a.Last.GetEnd():
-			return getFenceState(a), nil
-		}
-		if err := candidate.awaitEnd(ctx, a); err != nil {
-			return State{}, err
-		}
-		replayedEnd = a.Last.GetEnd()
+// awaitReplay returns the log's end, once candidate, if not nil, has replayed up to there.
+func awaitReplay(ctx context.Context, logClient *client.Client, added logview.Fence, candidate *replica) (walformat.Position, error) {
+	a, err := OpenLastSection(ctx, logClient)
+	if err == nil {
+		err = checkFence(a, added)
 	}
+	if err == nil && candidate != nil {
+		err = candidate.awaitEnd(ctx, a)
+	}
+	if err != nil {
+		return walformat.Position{}, err
+	}
+	return a.Last.GetEnd(), nil
 }
 
 // LiftFence lets servers on the log's timeline append again. No returned COMMIT

@@ -2,11 +2,14 @@ package fence
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/postgres/lineage"
 	"github.com/epochlog/epochlog/internal/postgres/logtest"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
@@ -76,4 +79,40 @@ func TestFenceWithoutAReplicaStoresNoClockOfItsHost(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestRightToAppendNeitherEndsNorStartsAFence(t *testing.T) {
+	cluster := clustertest.Start(t, nil)
+	bundle := filepath.Join(t.TempDir(), "appender")
+	cluster.MustRun("", "cert", "issue", "--role", "writer", "--output", bundle, "appender")
+	cluster.MustRun("", "access", "grant", "appender", "--log", "default", "--rights", "read,append", "--wait")
+	connect := func(contextPath string) *client.Client {
+		options, err := client.LoadOptions(contextPath)
+		cluster.Must(err)
+		options.LogKind = client.LogKindPostgres
+		connected, err := client.New(options)
+		cluster.Must(err)
+		t.Cleanup(func() { connected.Close() })
+		return connected
+	}
+	appender := connect(filepath.Join(bundle, "context.toml"))
+	appendWAL := func(timeline, fencedTimeline walformat.Timeline) error {
+		cursor := logview.Cursor{Database: logtest.Database, Next: walformat.Position{Timeline: timeline, LSN: 1 << 20}, Fence: logview.Fence{Timeline: fencedTimeline}}
+		records, _ := cursor.Advance(new([]byte), make([]byte, 1000))
+		_, err := appender.Append(cluster.NewContext(), records...)
+		return err
+	}
+	cluster.Must(appendWAL(1, 0))
+	require.ErrorIs(t, appendWAL(1, 1), client.ErrForbidden)
+
+	_, err := Fence(t.Context(), connect(cluster.GetContextPath()), Options{AcceptedNames: []string{logview.UnverifiedException}})
+	cluster.Must(err)
+	require.ErrorIs(t, appendWAL(1, 0), client.ErrForbidden)
+	cluster.MustRunWhenReachable("switchover", "--yes", "--wait")
+	require.ErrorIs(t, appendWAL(1, 0), client.ErrForbidden)
+
+	// A promoted server sends the rest of the fenced timeline, and then its own.
+	cluster.Must(appendWAL(1, 1))
+	cluster.Must(appendWAL(2, 0))
+	require.ErrorIs(t, appendWAL(1, 0), client.ErrForbidden)
 }

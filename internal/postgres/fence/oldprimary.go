@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/client"
@@ -22,8 +19,6 @@ import (
 )
 
 const (
-	// probeConnectTimeout is the default connect_timeout for the old primary. A silent one delays the fence by it.
-	probeConnectTimeout = 2 * time.Second
 	// undecidedTimeout is how long the fence waits for the end of a shutdown or of a check.
 	// It outlasts one attempt of the receiver, whose report may be that old.
 	undecidedTimeout = 2 * dsn.DefaultConnectTimeout
@@ -32,16 +27,11 @@ const (
 	reconnectTimeout = 6 * wire.ReceiverReportInterval
 )
 
-// assessment is what is known of the old primary. Its UnverifiedReason is empty only if one of these proves that the
-// log has each COMMIT that returned, apart from the Exceptions:
-//
-//   - A receiver or this process has just checked the server.
-//   - Its timeline has ended in the log, which has its shutdown checkpoint.
-//   - It was pinned at the last stored check, and the log has no later change of its catalog.
-//
-// Each of the stored Successors needs a proof too.
+// assessment is what is known of the old primary. Its UnverifiedReason is empty only if findMissingProof has found a proof that
+// the log has each COMMIT that returned, apart from the Exceptions. Each of the stored Successors needs a proof too.
 type assessment struct {
 	*wire.ReceiverStatus
+	view   *logview.View
 	stored logview.SourceState
 	// isUndecided is true if a receiver's next attempt or the end of a shutdown may supply the proof.
 	isUndecided bool
@@ -49,17 +39,21 @@ type assessment struct {
 	needsReceiver bool
 	// hasEnded is true if the server's timeline has ended in the log.
 	hasEnded bool
-	// checkedAt is when the streaming receiver's check was requested, or else when the probes ended. Later WAL is not scanned.
-	checkedAt time.Time
-	// unsavedChangeLSN is that of commitcheck.Probe.
-	unsavedChangeLSN walformat.LSN
+	// hasAnswered is true if a receiver or this process has just logged in to the server.
+	hasAnswered bool
 }
 
-// hostProbe is the result of probeHost.
-type hostProbe struct {
-	commitcheck.Probe
-	// standbyStartedAt is the start time of a standby of the log's database that has answered, or empty.
-	standbyStartedAt string
+// assessor assesses the old primary, before the fence is saved and again after the replay.
+type assessor struct {
+	logClient *client.Client
+	options   Options
+	// candidate is the replica to promote, or nil.
+	candidate *replica
+	// hadFence is true if an earlier fence was in force, after which any listed host may have been promoted.
+	hadFence bool
+	prober   prober
+	// previous is the last result, or nil.
+	previous *assessment
 }
 
 func (a *assessment) isStreaming() bool { return a.State == wire.ReceiverStreaming }
@@ -68,69 +62,93 @@ func (a *assessment) isStreaming() bool { return a.State == wire.ReceiverStreami
 // No other reason is reported and not stored.
 func (a *assessment) isBlockedByLag(options Options) bool {
 	checked := wire.ReceiverStatus{Exceptions: a.Exceptions, AcceptedNames: slices.Concat(options.AcceptedNames, a.AcceptedNames)}
-	return a.UnverifiedReason != "" && !a.stored.IsUnverified && len(checked.ListUnaccepted()) == 0
+	return a.UnverifiedReason != "" && a.UnpinnedReason == "" && !a.stored.IsUnverified && len(checked.ListUnaccepted()) == 0
 }
 
-// assessOldPrimary asks the receivers, the log and if necessary the servers. candidate may be nil.
-func assessOldPrimary(ctx context.Context, logClient *client.Client, options Options, candidate *replica) (assessment, error) {
-	reporter := logClient.NewReceiverReporter()
+// assessOldPrimary asks the receivers, the log and if necessary the servers.
+func (s *assessor) assessOldPrimary(ctx context.Context) (*assessment, error) {
+	reporter := s.logClient.NewReceiverReporter()
 	defer reporter.Close()
-	var probes map[string]hostProbe
 	var pendingCheckID uint64
-	var requestedAt time.Time
 	// A running receiver gets half of the time to supply the proof. The rest is for saving the fence and for the replay.
 	receiverDeadline := time.Now().Add(undecidedTimeout)
-	if slices.Contains(options.AcceptedNames, logview.UnverifiedException) {
+	if slices.Contains(s.options.AcceptedNames, logview.UnverifiedException) {
 		receiverDeadline = time.Time{}
 	} else if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		receiverDeadline = deadline.Add(-time.Until(deadline) / 2)
 	}
 	for startedAt := time.Now(); ; wait.Sleep(ctx, replayPollInterval) {
-		if pendingCheckID == 0 {
-			requestedAt = time.Now()
-		}
 		report, err := queryReceivers(ctx, reporter, pendingCheckID)
 		if err != nil {
-			return assessment{}, err
+			return nil, err
 		}
-		view, stored, err := readStoredState(ctx, logClient)
-		if err != nil {
-			return assessment{}, err
+		result := &assessment{ReceiverStatus: report}
+		if result.view, result.stored, err = readStoredState(ctx, s.logClient); err != nil {
+			return nil, err
 		}
-		result := assessment{ReceiverStatus: report, stored: stored}
-		successorHosts, err := result.listSuccessorHosts(view, candidate)
-		if err != nil {
-			return assessment{}, err
-		}
-		hosts, isDetached := successorHosts, !result.isStreaming() || report.CheckID == 0
-		if pendingCheckID = 0; isDetached {
-			hosts = append(slices.Clip(hosts), stored.Host)
-		} else if result.isBlockedByLag(options) && time.Now().Before(receiverDeadline) {
+		if pendingCheckID = 0; result.hasNewCheck() && result.isBlockedByLag(s.options) && time.Now().Before(receiverDeadline) {
 			pendingCheckID, startedAt = report.CheckID, time.Now() // A new check would wait for later WAL, and so never end under load.
 			continue
 		}
-		probes = probeHosts(ctx, view, stored, options, hosts, probes)
-		if err := result.storeProbes(ctx, logClient, view, probes); errors.Is(err, client.ErrConflict) {
+		if err := s.addFindings(ctx, result); errors.Is(err, client.ErrConflict) {
 			continue
 		} else if err != nil {
-			return assessment{}, fmt.Errorf("save the check of the old primary: %w", err)
+			return nil, err
 		}
-		probe := probes[stored.Host].Probe
-		if result.checkedAt = requestedAt; isDetached {
-			result.checkedAt, result.unsavedChangeLSN = time.Now(), probe.UnsavedChangeLSN
-			result.hasEnded = view.HasSourceShutDown(ctx, result.stored)
-			result.addDetachedFindings(probe)
-		}
-		result.addSuccessorFindings(successorHosts, probes, candidate)
-		result.addUncheckedChanges(isDetached && options.DSN != "")
-		isReportMissing := isDetached && len(report.ListedHosts) == 0 && !probe.IsSource && result.UnverifiedReason == ""
 		elapsed := time.Since(startedAt)
 		if result.needsReceiver && time.Now().Before(receiverDeadline) {
 			continue
-		} else if elapsed > undecidedTimeout || !result.isUndecided && (!isReportMissing || elapsed > reconnectTimeout) {
+		} else if elapsed > undecidedTimeout || !result.isUndecided && elapsed >= s.getReportTimeout(result) {
+			s.previous = result
 			return result, nil
 		}
 	}
+}
+
+// hasNewCheck reports whether a streaming receiver has checked the server for this assessment.
+func (a *assessment) hasNewCheck() bool { return a.isStreaming() && a.CheckID != 0 }
+
+// getReportTimeout returns how long a result that rests on silence waits for a receiver to contradict it.
+func (s *assessor) getReportTimeout(result *assessment) time.Duration {
+	switch hasReceiver := len(result.ListedHosts) > 0; {
+	case result.hasAnswered || result.hasEnded && hasReceiver || result.UnverifiedReason != "":
+	case s.previous == nil && !hasReceiver:
+		return reconnectTimeout
+	case s.previous != nil && s.previous.hasAnswered && hasReceiver: // The server may be silent only to this process.
+		return pgserver.SettingsTimeout + wire.ReceiverReportInterval
+	}
+	return 0
+}
+
+// addFindings probes the servers that no receiver has just checked. It fails with client.ErrConflict if the log has grown.
+func (s *assessor) addFindings(ctx context.Context, result *assessment) error {
+	successorHosts, err := result.listSuccessorHosts(s.hadFence, s.candidate)
+	if err != nil {
+		return err
+	}
+	hosts := successorHosts
+	if !result.hasNewCheck() {
+		hosts = append(slices.Clip(hosts), result.stored.Host)
+	}
+	probes := s.prober.probeHosts(ctx, result.view, result.stored, hosts, s.previous != nil)
+	if err := result.storeProbes(ctx, s.logClient, probes); err != nil {
+		return fmt.Errorf("save the check of the old primary: %w", err)
+	}
+	if result.hasNewCheck() {
+		if result.hasAnswered = true; result.UnpinnedReason != "" {
+			result.setUnverified(false, "%s", describeUnpinned(result.Server, result.UnpinnedReason))
+		}
+	} else {
+		result.addDetachedFindings(ctx, probes[result.stored.Host].Probe)
+	}
+	result.addSuccessorFindings(successorHosts, probes, s.candidate)
+	result.addUncheckedChanges(s.options.DSN != "" && !result.hasNewCheck())
+	return nil
+}
+
+func describeUnpinned(host, reason string) string {
+	return fmt.Sprintf("%s is not pinned, so a reload could let its commits return after the fence: %s (shut it down with `pg_ctl stop`; %s)",
+		host, reason, commitcheck.PinAdvice)
 }
 
 // queryReceivers returns the reply to a wire.ReceiverQuery once no check is running. It requests a new one if pendingCheckID is 0.
@@ -155,71 +173,12 @@ func readStoredState(ctx context.Context, logClient *client.Client) (*logview.Vi
 	return view, stored, err
 }
 
-// probeHosts checks hosts at once, so that all silent ones together cost one timeout.
-// It repeats no login that previous shows as refused, since each refusal fills the server's log.
-func probeHosts(
-	ctx context.Context, view *logview.View, stored logview.SourceState, options Options, hosts []string, previous map[string]hostProbe,
-) map[string]hostProbe {
-	results := make([]hostProbe, len(hosts))
-	var probing sync.WaitGroup
-	for index, host := range hosts {
-		if results[index] = previous[host]; !pgserver.IsLoginRefused(results[index].Err) {
-			probing.Go(func() { results[index] = probeHost(ctx, view, stored, options, host) })
-		}
-	}
-	probing.Wait()
-	probes := make(map[string]hostProbe)
-	for index, host := range hosts {
-		probes[host] = results[index]
-	}
-	return probes
-}
-
-// probeHost connects to hostID, which has the form of stored.Host.
-func probeHost(ctx context.Context, view *logview.View, stored logview.SourceState, options Options, hostID string) (probe hostProbe) {
-	address, _, _ := strings.Cut(hostID, " on ")
-	name, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return probe // A log of an earlier release stores no host.
-	}
-	connectionString := dsn.SetParameter(dsn.SetAddress(options.DSN, name, port), "target_session_attrs", "any")
-	if options.DSN == "" && stored.User != "" {
-		connectionString = dsn.SetParameter(connectionString, "user", stored.User)
-	}
-	hosts, err := dsn.Parse(connectionString)
-	if err != nil {
-		probe.Err = err
-		return probe
-	}
-	host := pgserver.Host{Host: hosts[0]}
-	if pgserver.IdentifyHost(host) != hostID { // It is a loopback address of another machine.
-		return probe
-	}
-	host.ApplicationName, host.FallbackTimeout = fenceApplicationName, probeConnectTimeout
-	conn, err := host.ConnectPhysical(ctx)
-	if err != nil {
-		if pgserver.MayBePrimary(err) {
-			probe.Err = err
-		}
-		return probe
-	}
-	defer func() { _ = conn.Close(ctx) }()
-	receiverName := cmp.Or(stored.ApplicationName, options.ApplicationName)
-	checked := &pgserver.Server{Conn: conn, Host: host}
-	probe.Probe = commitcheck.ProbeServer(ctx, view, stored, checked, receiverName, options.DSN != "" || hostID != stored.Host)
-	probe.ScanUnsavedWAL(ctx, view, checked)
-	if len(stored.Successors) > 0 && checked.SystemID == view.SystemID && conn.ParameterStatus("in_hot_standby") == "on" {
-		probe.standbyStartedAt, _ = checked.QueryValue(ctx, pgserver.StartTimeQuery) // Without it, only a pin is proof.
-	}
-	return probe
-}
-
 // storeProbes saves what the probes have found on the old primary and on promoted servers.
-func (a *assessment) storeProbes(ctx context.Context, logClient *client.Client, view *logview.View, probes map[string]hostProbe) error {
+func (a *assessment) storeProbes(ctx context.Context, logClient *client.Client, probes map[string]hostProbe) error {
 	for host, probe := range probes {
 		if host != a.stored.Host && !probe.IsSuccessor {
 			continue
-		} else if err := probe.StoreResult(ctx, logview.RemoteLog{Client: logClient}, view, &a.stored); err != nil {
+		} else if err := probe.StoreResult(ctx, logview.RemoteLog{Client: logClient}, a.view, &a.stored); err != nil {
 			return err
 		}
 	}
@@ -227,32 +186,49 @@ func (a *assessment) storeProbes(ctx context.Context, logClient *client.Client, 
 }
 
 // addDetachedFindings applies while no receiver can check the server on request.
-func (a *assessment) addDetachedFindings(probe commitcheck.Probe) {
-	host := cmp.Or(a.stored.Host, "the old primary")
-	a.addStoredExceptions(probe.Exceptions, a.stored.ExceptionNames)
+func (a *assessment) addDetachedFindings(ctx context.Context, probe commitcheck.Probe) {
+	stored := a.stored
+	isUnobserved := stored.TakeUnobserved()
+	a.addStoredExceptions(probe.Exceptions, stored.ExceptionNames)
 	if len(a.ListedHosts) == 0 { // The list of a running receiver is newer.
-		a.AcceptedNames = append(a.AcceptedNames, a.stored.AcceptedNames...)
+		a.AcceptedNames = append(a.AcceptedNames, stored.AcceptedNames...)
 	}
-	if a.hasEnded {
+	a.hasAnswered = probe.IsSource || slices.Contains(a.CheckedHosts, stored.Host)
+	if a.hasEnded = a.view.HasSourceShutDown(ctx, stored); a.hasEnded {
 		a.UnverifiedReason = ""
 	}
+	if reason, isUndecided := a.findMissingProof(probe, isUnobserved); reason != "" {
+		a.setUnverified(isUndecided, "%s", reason)
+	}
+}
+
+// findMissingProof returns no reason only if each answer of the server has led to a complete check, the chain of checks is
+// unbroken, and the server has shut down or is pinned.
+func (a *assessment) findMissingProof(probe commitcheck.Probe, isUnobserved bool) (reason string, isUndecided bool) {
+	host := cmp.Or(a.stored.Host, "the old primary")
 	isStopping := pgserver.IsShuttingDown(probe.Err) || slices.Contains(a.StoppingHosts, host)
 	switch isChecked := probe.IsSource && probe.Err == nil; {
 	case slices.Contains(a.RefusingHosts, host):
-		a.setUnverified(!pgserver.IsLoginRefused(probe.Err) && !isChecked,
-			"%s has answered the receiver, which could not check that its commits wait for the log", host)
+		return host + " has answered the receiver, which could not check that its commits wait for the log",
+			!pgserver.IsLoginRefused(probe.Err) && (!isChecked || len(probe.Exceptions) == 0)
 	case isStopping && !a.hasEnded:
-		a.setUnverified(true, "%s is shutting down, and the log lacks its last checkpoint", host)
-	case probe.Err != nil && !isStopping && !slices.Contains(a.CheckedHosts, host):
+		return host + " is shutting down, and the log lacks its last checkpoint", true
+	case probe.Err != nil && !isStopping && (probe.IsSource && !pgserver.IsLoginRefused(probe.Err) || !slices.Contains(a.CheckedHosts, host)):
 		a.needsReceiver = a.UnverifiedReason == "" && len(a.ListedHosts) > 0
-		a.setUnverified(true, "neither a receiver nor this command could check that the commits of %s wait for the log: %v", host, probe.Err)
+		return fmt.Sprintf("neither a receiver nor this command could check that the commits of %s wait for the log: %v", host, probe.Err), true
+	case isUnobserved:
+		return host + " cannot be checked, and may have been restarted with other settings during an outage of the log", false
 	case a.hasEnded:
+		return "", false
 	case a.stored.IsUnverified:
-		a.setUnverified(false, "the receiver's last check could not show that the commits of %s wait for the log", host)
-	case !isChecked && !a.stored.IsPinned:
-		a.setUnverified(false, "%s cannot be checked, and its settings may have changed unseen, "+
-			"since no check has found them on its command line (%s)", host, commitcheck.PinAdvice)
+		return "the receiver's last check could not show that the commits of " + host + " wait for the log", false
+	case probe.IsSource && probe.UnpinnedReason != "":
+		return describeUnpinned(host, probe.UnpinnedReason), false
+	case isChecked || a.stored.IsPinned:
+		return "", false
 	}
+	return fmt.Sprintf("%s cannot be checked, and its settings may have changed unseen, since no check has found them on its command line (%s)",
+		host, commitcheck.PinAdvice), false
 }
 
 // addStoredExceptions adds found, and the storedNames that it lacks.
@@ -307,71 +283,4 @@ func (a *assessment) refuseUnaccepted(acceptedNames []string) error {
 		}
 	}
 	return refuseExceptions("a fence may not stop the old primary's commits", a.Exceptions, acceptedNames)
-}
-
-// recheckOldPrimary finds a setting that has changed while the fence waited. A failover often stops or restarts
-// the old primary at this point, so it needs no new proof.
-func recheckOldPrimary(ctx context.Context, logClient *client.Client, options Options, candidate *replica) error {
-	acceptedNames := options.AcceptedNames
-	options.AcceptedNames = append(slices.Clone(acceptedNames), logview.UnverifiedException)
-	result, err := assessOldPrimary(ctx, logClient, options, candidate)
-	if err != nil {
-		return err
-	}
-	if result.isStreaming() && result.UnverifiedReason != "" { // The receiver has yet to find the fence, and cannot save or scan that WAL.
-		view, stored, err := readStoredState(ctx, logClient)
-		if err != nil {
-			return err
-		}
-		if probe := probeHost(ctx, view, stored, options, stored.Host); probe.UnsavedChangeLSN != 0 {
-			result.unsavedChangeLSN = probe.UnsavedChangeLSN
-			result.addStoredExceptions(probe.Exceptions, nil)
-		}
-	}
-	if result.unsavedChangeLSN != 0 { // That is a finding, and not a missing proof.
-		return result.refuseUnaccepted(acceptedNames)
-	}
-	return result.refuseUnaccepted(options.AcceptedNames)
-}
-
-// confirmStoredState fails for what a receiver has stored between the previous assessment and the fence.
-// It then stores candidate as a successor, since the next fence may come before any receiver has checked it.
-func confirmStoredState(ctx context.Context, logClient *client.Client, options Options, candidate *replica, previous assessment) error {
-	var successor logview.Successor
-	if candidate != nil {
-		err := candidate.readProgress(ctx)
-		if err == nil {
-			successor, err = candidate.describeSuccessor(ctx)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for {
-		view, stored, err := readStoredState(ctx, logClient)
-		if err != nil {
-			return err
-		}
-		result := assessment{ReceiverStatus: new(wire.ReceiverStatus), stored: stored, hasEnded: previous.hasEnded}
-		result.addStoredExceptions(nil, slices.DeleteFunc(slices.Clone(stored.ExceptionNames), func(name string) bool {
-			return name == logview.UnverifiedException || slices.Contains(previous.stored.ExceptionNames, name)
-		}))
-		// A replica that is ahead of the log may show a later change, which hides the stored one.
-		result.addUncheckedChanges(candidate != nil && candidate.replayedLSN <= view.Last.GetEnd().LSN)
-		if stored.IsUnverified && !previous.stored.IsUnverified && !view.HasSourceShutDown(ctx, stored) {
-			result.setUnverified(false, "the receiver's last check could not show that the commits of %s wait for the log", stored.Host)
-		}
-		err = result.refuseUnaccepted(options.AcceptedNames)
-		if err != nil || candidate == nil {
-			return err
-		}
-		encoded := stored.EncodeJSON()
-		stored.Successors = append(slices.DeleteFunc(stored.Successors, candidate.isSuccessor), successor)
-		if stored.EncodeJSON() == encoded {
-			return nil
-		}
-		if err := view.AppendSourceState(ctx, logview.RemoteLog{Client: logClient}, stored); !errors.Is(err, client.ErrConflict) {
-			return err
-		}
-	}
 }

@@ -60,16 +60,31 @@ func listListeningHosts(listenAddresses, port string, interfaceAddresses []strin
 	return hosts
 }
 
+// storeSuccessor makes the replica the last of the stored successors, since the next fence may come before any receiver has checked it.
+// It fails with client.ErrConflict if the log has grown since oldPrimary was assessed.
+func (r *replica) storeSuccessor(ctx context.Context, log logview.ReceiverLog, oldPrimary *assessment) error {
+	successor, err := r.describeSuccessor(ctx)
+	if err != nil {
+		return err
+	}
+	stored := oldPrimary.stored
+	stored.Successors = append(slices.DeleteFunc(slices.Clone(stored.Successors), r.isSuccessor), successor)
+	if stored.EncodeJSON() == oldPrimary.stored.EncodeJSON() {
+		return nil
+	}
+	return oldPrimary.view.AppendSourceState(ctx, log, stored)
+}
+
 // isSuccessor reports whether r, which may be nil, is the replica of an earlier fence.
 func (r *replica) isSuccessor(successor logview.Successor) bool {
 	return r != nil && slices.Contains(successor.Hosts, pgserver.IdentifyHost(r.Host))
 }
 
 // listSuccessorHosts returns the addresses, apart from the old primary's, at which a server may have been promoted since an earlier fence.
-func (a *assessment) listSuccessorHosts(view *logview.View, candidate *replica) ([]string, error) {
+func (a *assessment) listSuccessorHosts(hadFence bool, candidate *replica) ([]string, error) {
 	var hosts []string
 	// Without a replica, a promoted server that no fence has named is the one that takes over, as a restore is.
-	if view.Fence.Timeline != 0 && candidate != nil {
+	if hadFence && candidate != nil {
 		hosts = slices.Clone(a.ListedHosts)
 	}
 	for _, successor := range a.stored.Successors {
@@ -103,6 +118,11 @@ func (a *assessment) addSuccessorFindings(hosts []string, probes map[string]host
 	for _, successor := range a.stored.Successors {
 		if slices.ContainsFunc(successor.Hosts, isIdentified) {
 			identifiedHosts = append(identifiedHosts, successor.Hosts...)
+		}
+	}
+	for host, probe := range probes {
+		if probe.IsSuccessor && probe.UnpinnedReason != "" {
+			a.setUnverified(false, "%s", describeUnpinned("the promoted server "+host, probe.UnpinnedReason))
 		}
 	}
 	for _, host := range hosts {

@@ -12,6 +12,8 @@ const (
 	ServerException = "server"
 	// UnverifiedException names the settings of a server that could not be checked.
 	UnverifiedException = "unverified"
+	// UnobservedException is only stored; see SourceState.MarkUnobserved. Operators see it as UnverifiedException.
+	UnobservedException = "unobserved"
 	// StandbyExceptionPrefix precedes an application_name that several standbys have.
 	StandbyExceptionPrefix = "standby:"
 	// RoleDefaultPrefix precedes the role in the name of a default.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -121,6 +122,7 @@ func TestReceiverFindsTheLogsEndWithoutItsOldestRecord(t *testing.T) {
 		require.NoError(t, err)
 		a, err := logview.OpenSuffix(t.Context(), log, bounds, primary.FirstStoredOffset)
 		require.NoError(t, err)
+		a.Log = slices.Concat(make(gappedLog, first), records[first:]) // The state is asked for, but not needed.
 		_, _, err = a.ReadSourceState(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, "the end", a.Last.GetEnd().LSN, largeRecordStart+walformat.LSN(len(wal)))

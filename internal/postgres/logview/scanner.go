@@ -11,7 +11,13 @@ import (
 // If the view does not supply that start, the scanner takes the record for a change of the catalog.
 func (a *View) ResumeScanner(ctx context.Context, format walformat.Format, line walformat.History, end walformat.LSN) walformat.ChangeScanner {
 	scanner, firstPage := walformat.ChangeScanner{Format: format}, format.GetNextPage(a.First.LSN)
-	if end%format.PageBytes != 0 || end <= firstPage { // A walsender splits a record only between pages.
+	page := end - end%format.PageBytes
+	if page < end && page >= firstPage {
+		if header, err := a.ReadWAL(ctx, line, page, page+walformat.PageHeaderBytes); err == nil {
+			scanner.ReadVersion(header)
+		}
+	}
+	if page < end || end <= firstPage { // A walsender splits a record only between pages.
 		return scanner
 	}
 	from, err := a.findLastRecordPage(ctx, format, line, firstPage, end)
@@ -22,6 +28,7 @@ func (a *View) ResumeScanner(ctx context.Context, format walformat.Format, line 
 			break
 		}
 		if scanner.Scan(from, wal); to == end || !scanner.IsInCommit() {
+			scanner.ShutdownLSN = 0
 			return scanner
 		}
 	}

@@ -1,6 +1,7 @@
 package logview_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -41,4 +42,28 @@ func TestResumedScannerTakesARecordForAChangeIfTheLogLacksItsStart(t *testing.T)
 	require.NoError(t, err)
 	scanner := view.ResumeScanner(t.Context(), testFormat, view.History, end)
 	require.Equal(t, "the number of changes", len(scanner.Scan(end, wal[end-largeRecordStart:])), 1)
+}
+
+func TestScannerThatResumesWithinAPageKnowsTheSizeOfStatistics(t *testing.T) {
+	const hasInvalidations, hasStatistics, transactionID = 1 << 3, 1 << 8, 7
+	for magic, statisticsWordCount := range map[uint16]int{0xD110: 3, 0xD118: 4} {
+		wal, _ := newLargeRecordLog(walformat.RecordHeaderBytes)
+		binary.NativeEndian.PutUint16(wal, magic)
+		view, err := logview.OpenViewOf(t.Context(), encodeLargeRecordLog(wal), logview.Source{})
+		require.NoError(t, err)
+		// The commit drops one object, and invalidates pg_db_role_setting.
+		invalidationID := binary.NativeEndian.Uint32([]byte{0xFB, 0, 0, 0})
+		words := slices.Concat([]uint32{0, 0, hasInvalidations | hasStatistics, 1}, make([]uint32, statisticsWordCount), []uint32{1, invalidationID, 0, 2964, 0})
+		commit, err := binary.Append([]byte{16: 0x80, 17: 1, 24: 255, 25: byte(4 * len(words))}, binary.NativeEndian, words)
+		require.NoError(t, err)
+		binary.NativeEndian.PutUint32(commit, uint32(len(commit)))
+		binary.NativeEndian.PutUint32(commit[4:], transactionID)
+		end := view.Last.GetEnd().LSN
+		scanner := view.ResumeScanner(t.Context(), testFormat, view.History, end)
+		if changes := scanner.Scan(end, commit); len(changes) != 1 || changes[0].TransactionID != transactionID {
+			t.Errorf("with the page magic %X, the changes are %v, expected one of transaction %d", magic, changes, transactionID)
+		}
+		unaware := walformat.ChangeScanner{Format: testFormat}
+		require.Equal(t, "the number of changes without a page header", len(unaware.Scan(end, commit)), 1)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
@@ -45,8 +46,12 @@ type Successor struct {
 	IsPinned  bool   `json:"is_pinned,omitempty"`
 }
 
-// sectionStateIndex is the index, within a section, of its KindSourceState.
-const sectionStateIndex = 2
+const (
+	// sectionStateIndex is the index, within a section, of its KindSourceState.
+	sectionStateIndex = 2
+	// remoteStateTimeout bounds how long commits wait for a state that only another node or the archive has.
+	remoteStateTimeout = 3 * time.Second
+)
 
 // SourceState is what a receiver last knew of the server from which it streamed. The log stores it,
 // because the fence and the next receiver need it after the loss of both.
@@ -73,7 +78,7 @@ type SourceState struct {
 	IsPinned bool `json:"is_pinned,omitempty"`
 	// IsCommitRetained is true if the slot retains the log's last unique record, which it did not before version 6.
 	IsCommitRetained bool `json:"is_commit_retained,omitempty"`
-	// Successors holds the replicas for which a fence has passed since a receiver last accepted a server.
+	// Successors holds the replicas for which a fence has passed since a receiver last accepted a server. Only the last may take over.
 	Successors []Successor `json:"successors,omitempty"`
 	// ExceptionNames and IsUnverified are the result of the last check that commits wait for the log.
 	ExceptionNames []string `json:"exceptions,omitempty"`
@@ -102,6 +107,29 @@ func (s *SourceState) AddExceptionName(name string) {
 	}
 }
 
+// MarkUnobserved records that the servers may have been restarted or changed while no receiver could check them.
+func (s *SourceState) MarkUnobserved() {
+	s.AddExceptionName(UnobservedException)
+	s.UnpinSuccessors()
+}
+
+// UnpinSuccessors ends the proof that each of Successors has after its loss.
+func (s *SourceState) UnpinSuccessors() {
+	s.Successors = slices.Clone(s.Successors)
+	for index := range s.Successors {
+		s.Successors[index].IsPinned = false
+	}
+}
+
+// TakeUnobserved removes the mark of MarkUnobserved, and reports whether the state had it.
+func (s *SourceState) TakeUnobserved() bool {
+	index := slices.Index(s.ExceptionNames, UnobservedException)
+	if index >= 0 {
+		s.ExceptionNames = slices.Delete(slices.Clone(s.ExceptionNames), index, index+1)
+	}
+	return index >= 0
+}
+
 // AppendSourceState saves state while no receiver streams. It fails with client.ErrConflict if the log has grown since
 // a was opened, and with client.ErrDiverged if its last record was replaced.
 func (a *View) AppendSourceState(ctx context.Context, log ReceiverLog, state SourceState) error {
@@ -111,12 +139,33 @@ func (a *View) AppendSourceState(ctx context.Context, log ReceiverLog, state Sou
 	return cmp.Or(appends.Close(), err)
 }
 
-// ReadSourceState returns the state at the log's end, and the encoded state of its last section. Each is zero if it is not stored.
+// ReadSourceState returns the state at the log's end, and the encoded state of its last section. Each is zero if it was never stored.
+// If that record is out of reach, the state is unverified, and so is each open connection.
 func (a *View) ReadSourceState(ctx context.Context) (state SourceState, sectionState string, err error) {
-	if sectionState, err = a.readSectionState(ctx, a.Last.SectionOffset); err == nil {
+	offset := a.Last.SectionOffset + sectionStateIndex
+	if offset >= a.FirstOffset || a.TailState != "" {
+		sectionState, err = a.readSectionState(ctx, a.Last.SectionOffset)
+	} else {
+		remoteCtx, cancel := context.WithTimeout(ctx, remoteStateTimeout)
+		defer cancel()
+		found, err := a.readTail(remoteCtx, offset, offset+1)
+		if err != nil {
+			return a.newUnknownState(), "", ctx.Err()
+		}
+		sectionState = found.state
+	}
+	if err == nil {
 		state, err = parseSourceState(cmp.Or(a.TailState, sectionState))
 	}
 	return state, sectionState, err
+}
+
+// newUnknownState returns a state that covers any default and any unchecked change.
+func (a *View) newUnknownState() SourceState {
+	return SourceState{
+		IsUnverified: true, IsCommitRetained: true, Defaults: AsyncDefaults{{Name: UnverifiedException}},
+		Changes: []walformat.CatalogChange{{LSN: a.Last.GetEnd().LSN - 1, IsMerged: true}},
+	}
 }
 
 // FindSourceState returns the state at the start of the section of position, or zero if the log lacks it.

@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
+
+// ErrPromotedEarlier marks a standby that was promoted before the fence in force.
+var ErrPromotedEarlier = errors.New("it was promoted before the last fence")
 
 // HasMovedFrom reports whether the log's last source is known, and had another address.
 func (s *Server) HasMovedFrom(lastHost string) bool {
@@ -23,7 +27,8 @@ func (s *Server) GetTimelineStart() walformat.Position {
 
 // IsMeantBy reports whether a server on a new timeline is a standby that was promoted after the fence,
 // or without a fence, after its primary had shut down cleanly and had sent it that last checkpoint.
-// It converts the fence's logTime to the server's clock, so that a repetition of the fence admits the same servers.
+// It fails with ErrPromotedEarlier. It converts the fence's logTime to the server's clock,
+// so that a repetition of the fence admits the same servers.
 func (s *Server) IsMeantBy(ctx context.Context, log logview.ReceiverLog, a *logview.View) (bool, error) {
 	// Each timeline counts, or a copy would qualify by one more promotion.
 	for _, later := range s.History {
@@ -53,7 +58,10 @@ func (s *Server) isPromotionMeant(ctx context.Context, log logview.ReceiverLog, 
 			*current = current.ConvertLogTime(primary, a.EndOffset, s.maxClockOffset-time.Until(cmp.Or(primary.NodeTime, time.Now())))
 		}
 		if current.Timeline != 0 {
-			return walformat.UnixMicroseconds(binary.NativeEndian.Uint64(data)+walformat.PostgresEpochMicroseconds) >= current.Time, nil
+			if walformat.UnixMicroseconds(binary.NativeEndian.Uint64(data)+walformat.PostgresEpochMicroseconds) < current.Time {
+				return false, ErrPromotedEarlier
+			}
+			return true, nil
 		}
 		var previous walformat.RecordHeader
 		if previous, _, err = s.readRecord(ctx, first.Previous, 0); err == nil {

@@ -150,10 +150,10 @@ func IsStandbyRequired(standbyNames, name string) bool {
 }
 
 // MayBePrimary reports whether the error of a connection attempt is an answer of a server that may still commit.
-// Any answer is, such as a TLS alert, unless it says that the server is a standby, or is starting.
+// Any answer is, such as a TLS alert, unless it says that the server is a standby, or ends an open connection.
 func MayBePrimary(err error) bool {
 	if HasSQLState(err, ClassShutdown) {
-		return IsShuttingDown(err)
+		return isUnavailablePrimary(err)
 	}
 	return !errors.Is(err, dsn.ErrStandbyServer) && !dsn.IsUnanswered(err)
 }

@@ -39,6 +39,10 @@ type Replica interface {
 
 	ReportReceiver(context.Context, wire.ReceiverStatus) (*wire.ReceiverStatus, error)
 	ForgetReceiver()
+
+	NotePause(time.Duration)
+	HasUnrecordedOutage() bool
+	RecordOutage(store func(firstStoredOffset ids.Offset) error) error
 }
 
 // duty is what the configuration asks of one node. It is zero if that is nothing.

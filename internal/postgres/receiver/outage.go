@@ -108,8 +108,13 @@ func (r *receiver) storeOutageChecks(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		probe := r.reports.outage.getProbes()[state.Host]
-		probe.IsSource = probe.IsOfLog(view)
+		var probe commitcheck.Probe
+		for host, found := range r.reports.outage.getProbes() {
+			if found.IsOfLog(view, state, host) {
+				probe, _ = probe.Merge(found)
+				probe.IsSource = true
+			}
+		}
 		if err := probe.StoreResult(ctx, r.log, view, &state); err == nil {
 			break
 		} else if !errors.Is(err, client.ErrConflict) {

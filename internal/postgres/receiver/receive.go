@@ -77,6 +77,8 @@ type receiver struct {
 	invalidatedAt string
 	// rivalStart is where the timeline of a server began that was open while another receiver streamed.
 	rivalStart walformat.Position
+	// unsavedScan is the progress through the WAL of a refused source.
+	unsavedScan commitcheck.UnsavedScan
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
 	asyncSince time.Time
 	// serverTimeout is the time.Duration of the latest settings.
@@ -338,6 +340,9 @@ func (r *receiver) findStartIn(
 		if err != nil {
 			return resumed, state, err
 		}
+		if a.HasSourceShutDown(ctx, state) { // The server runs, and its pin may be that of an earlier postmaster.
+			state.RunningLSN, state.IsPinned = source.Flushed.LSN, false
+		}
 		resumed.Scanner = a.ResumeScanner(ctx, source.Format, source.History, resumed.Next.LSN)
 		if resumed.StoredState, resumed.SectionState = cmp.Or(a.TailState, sectionState), sectionState; source.Flushed.Timeline > a.Last.Timeline {
 			// After a point-in-time recovery, the server lacks the later changes.
@@ -360,6 +365,7 @@ func (r *receiver) findStartIn(
 // checkRefusedSource checks the settings of the server at the last source's address, and adds the result to refusal.
 func (r *receiver) checkRefusedSource(ctx context.Context, a *logview.View, source *pgserver.Server, state logview.SourceState, refusal error) error {
 	probe := commitcheck.ProbeServer(ctx, a, state, source, r.options.ApplicationName, false)
+	probe.ScanUnsavedWAL(ctx, a, source, &r.unsavedScan)
 	if err := probe.StoreResult(ctx, r.log, a, &state); err != nil {
 		return logview.LogError{Err: err}
 	}

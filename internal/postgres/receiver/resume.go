@@ -54,7 +54,7 @@ func (r *receiver) planResume(ctx context.Context, a *logview.View, source *pgse
 		err = lineage.CheckContinuation(ctx, a, source, shared)
 	}
 	if err == nil {
-		err = r.checkSuccession(ctx, a, source, last.Host)
+		err = r.checkSuccession(ctx, a, source, last)
 	}
 	if err == nil && source.UniqueLSN == 0 {
 		err = lineage.CheckIdentity(ctx, a, source, shared, last)

@@ -97,7 +97,10 @@ type settingsWatcher struct {
 	// state is the result in the form that the log stores. Its Changes are what remains of those up to lastChangeLSN.
 	state         logview.SourceState
 	lastChangeLSN walformat.LSN
+	changes       commitcheck.ChangeTracker
 	shared        *sharedState
+	// hasPin is true once the session has read state.IsPinned.
+	hasPin bool
 }
 
 // newSettingsWatcher continues from state, which stays in force until a check replaces it.
@@ -107,11 +110,16 @@ func (r *receiver) newSettingsWatcher(
 	for _, exception := range current.ListExceptions(r.options.ApplicationName) {
 		state.AddExceptionName(exception.Name)
 	}
+	isUnobserved := state.TakeUnobserved()
+	unsaved := commitcheck.NewUnsavedCommits(state)
+	if isUnobserved && !state.IsUnverified {
+		state.IsUnverified, unsaved[logview.UnverifiedException] = true, source.Flushed.LSN
+	}
 	w := &settingsWatcher{
 		receiver: r, host: source.Host, address: dsn.GetAddress(source.Conn), walsenderPID: source.Conn.PID(),
 		timeline: start.Next.Timeline, format: source.Format, wasLogEmpty: !start.HasPrefix, current: current,
 		workers: commitcheck.NewSubscriptionWorkers(state), correction: commitcheck.NewServerCorrection(state),
-		unsaved: commitcheck.NewUnsavedCommits(state), state: state, shared: newSharedState(state, r.reports.checkRequests),
+		unsaved: unsaved, state: state, shared: newSharedState(state, r.reports.checkRequests),
 	}
 	w.state.Changes = nil
 	w.timelineLSN, w.sessionLSN = source.History[len(source.History)-1].Begin, source.Flushed.LSN
@@ -181,7 +189,7 @@ func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
 	_, isAnswer := errors.AsType[*pgconn.PgError](err)
 	keepalive := w.reports.keepalive.Load()
 	hasLaterKeepalive := keepalive != nil && keepalive.receivedAt.Sub(w.failedAt) > pgserver.KeepaliveTransitTime
-	isAlive := hasLaterKeepalive || isAnswer && pgserver.MayBePrimary(err)
+	isAlive := hasLaterKeepalive || isAnswer && pgserver.MayBePrimary(err) && !pgserver.IsRecovering(err)
 	isConclusive = isRepeated && isAlive || !w.isVerified && pgserver.IsLoginRefused(err)
 	w.isVerified = w.isVerified && !isConclusive
 	return isConclusive
@@ -199,7 +207,7 @@ func (w *settingsWatcher) storeFindings() {
 			w.state.AddExceptionName("") // As for wire.BoundExceptions, it stands for the rest.
 		}
 	}
-	w.shared.storeCheck(w.state, w.lastChangeLSN)
+	w.shared.storeCheck(w.state, w.lastChangeLSN, w.hasPin)
 }
 
 // publishResult reports whether the result needs no early check. A refused login needs none, since each fills the server's log.
@@ -225,7 +233,7 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 	for _, exception := range exceptions {
 		w.state.AddExceptionName(exception.Name)
 	}
-	w.shared.storeCheck(w.state, w.lastChangeLSN)
+	w.shared.storeCheck(w.state, w.lastChangeLSN, w.hasPin)
 	if unverifiedReason == "" {
 		unverifiedReason = w.awaitScannedWAL(ctx, checkID)
 	}
@@ -268,12 +276,19 @@ func (w *settingsWatcher) readServer(ctx context.Context, isStreaming bool) erro
 		return err
 	}
 	defer func() { _ = source.Conn.Close(ctx) }()
-	next := w.state
-	exceptions, lastChangeLSN, err := w.readDefaults(ctx, source, &next)
+	catalog, err := commitcheck.ReadCatalog(ctx, source)
 	if err != nil {
 		return err
 	}
-	postmaster, err := commitcheck.ReadPostmaster(ctx, source)
+	w.unsaved.NoteExceptions(catalog.Exceptions)
+	postmaster, err := commitcheck.ReadPostmaster(ctx, source, w.state)
+	if err != nil {
+		return err
+	}
+	next, changes := w.state, w.changes
+	flushedCatalog := commitcheck.FlushedCatalog{Catalog: catalog, FlushedLSN: postmaster.FlushedLSN}
+	included, lastChangeLSN := w.splitChanges(ctx, &changes, flushedCatalog, &next, isStreaming)
+	exceptions, err := w.readDefaults(ctx, source, catalog, included, &next)
 	if err != nil {
 		return err
 	}
@@ -305,7 +320,8 @@ func (w *settingsWatcher) readServer(ctx context.Context, isStreaming bool) erro
 		w.noteUncheckedWAL(postmaster)
 	}
 	next.ReloadedAt, next.IsPinned = postmaster.ReloadedAt, postmaster.IsPinned()
-	w.state, w.lastChangeLSN, w.unpinnedReason = next, lastChangeLSN, postmaster.UnpinnedReason
+	w.state, w.changes, w.lastChangeLSN = next, changes, lastChangeLSN
+	w.hasPin, w.unpinnedReason = true, postmaster.UnpinnedReason
 	w.exceptions, w.flushedEnd = slices.Concat(unapplied, exceptions, standbys, postmaster.Exceptions), postmaster.FlushedLSN
 	isInvalidated, err := source.IsSlotInvalidated(ctx, w.options.Slot)
 	if isInvalidated {
@@ -314,35 +330,41 @@ func (w *settingsWatcher) readServer(ctx context.Context, isStreaming bool) erro
 	return err
 }
 
-// readDefaults updates the Defaults and Changes of next, and returns the exceptions of defaults and subscriptions.
-// The changes that it has considered end at lastChangeLSN.
-func (w *settingsWatcher) readDefaults(ctx context.Context, source *pgserver.Server, next *logview.SourceState) (
-	_ []wire.AsyncException, lastChangeLSN walformat.LSN, _ error,
-) {
-	catalog, err := commitcheck.ReadCatalog(ctx, source)
-	if err != nil {
-		return nil, 0, err
+// splitChanges returns the changes whose result a check has read, and leaves the others in next. All end at lastChangeLSN.
+func (w *settingsWatcher) splitChanges(
+	ctx context.Context, tracker *commitcheck.ChangeTracker, catalog commitcheck.FlushedCatalog, next *logview.SourceState, isStreaming bool,
+) (included []walformat.CatalogChange, lastChangeLSN walformat.LSN) {
+	var scannedLSN walformat.LSN
+	if isStreaming && len(w.shared.listChanges()) > 0 {
+		commitcheck.AwaitSavedLSN(ctx, tracker.GetNeededLSN(catalog), w.reports.getSavedLSN)
+		scannedLSN = w.reports.getSavedLSN()
 	}
-	w.unsaved.NoteExceptions(catalog.Exceptions)
 	changes, lastChangeLSN := w.shared.listChanges(), w.lastChangeLSN
 	if len(changes) > 0 {
 		lastChangeLSN = changes[len(changes)-1].LSN
 	}
-	included, pending := catalog.SplitChanges(changes)
+	included, next.Changes = tracker.SplitChanges(catalog, changes, scannedLSN)
+	return included, lastChangeLSN
+}
+
+// readDefaults updates the Defaults of next, and returns the exceptions of defaults and subscriptions.
+func (w *settingsWatcher) readDefaults(
+	ctx context.Context, source *pgserver.Server, catalog commitcheck.Catalog, included []walformat.CatalogChange, next *logview.SourceState,
+) ([]wire.AsyncException, error) {
 	if commitcheck.HasUnseenState(included) {
 		w.unsaved[logview.UnverifiedException] = 0 // A connection that has ended may have committed.
 	}
 	if next.StartedAt == "" { // It is the first check of this timeline.
 		next.Defaults = catalog.InheritDefaults(next.Defaults)
 	}
-	next.Defaults, next.Changes = catalog.UpdateDefaults(next.Defaults, included), pending
+	next.Defaults = catalog.UpdateDefaults(next.Defaults, included)
 	stale, err := commitcheck.ListStaleBackends(ctx, source, next.Defaults)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	workers, err := w.workers.ListExceptions(ctx, source, catalog.Exceptions)
 	w.unsaved.NoteExceptions(slices.Concat(stale, workers))
-	return slices.Concat(catalog.Exceptions, stale, workers), lastChangeLSN, err
+	return slices.Concat(catalog.Exceptions, stale, workers), err
 }
 
 // noteUncheckedWAL makes the server unverified until the log has the WAL that it may have written with other settings.

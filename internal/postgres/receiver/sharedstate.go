@@ -27,6 +27,9 @@ type sharedState struct {
 	mutex   sync.Mutex
 	state   logview.SourceState
 	encoded string
+	// restartLSN, unless 0, is where the session began, after a restart or a crash of the server. hasPin is true once it has read the pin.
+	restartLSN walformat.LSN
+	hasPin     bool
 	// heldLSN is the latest limit of getConfirmationLimit, and heldAt the time since which it has applied.
 	heldLSN walformat.LSN
 	heldAt  time.Time
@@ -57,17 +60,36 @@ func (s *sharedState) addChange(change walformat.CatalogChange) {
 		s.state.Changes, change.IsMerged = s.state.Changes[:maxPendingChanges-1], true
 	}
 	s.state.Changes = append(s.state.Changes, change)
-	s.encoded = s.state.EncodeJSON()
+	s.encodeState()
 	wait.Notify(s.checkRequests)
 }
 
-// storeCheck stores state, whose Changes replace those up to lastLSN.
-func (s *sharedState) storeCheck(state logview.SourceState, lastLSN walformat.LSN) {
+// noteRestart records that the WAL before sessionLSN has a shutdown checkpoint, which has therefore not ended the timeline.
+// An earlier pin may be that of another postmaster.
+func (s *sharedState) noteRestart(sessionLSN walformat.LSN) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.restartLSN = sessionLSN
+	s.encodeState()
+}
+
+// encodeState needs the mutex.
+func (s *sharedState) encodeState() {
+	state := s.state
+	if state.RunningLSN < s.restartLSN {
+		state.RunningLSN, state.IsPinned = s.restartLSN, state.IsPinned && s.hasPin
+	}
+	s.encoded = state.EncodeJSON()
+}
+
+// storeCheck stores state, whose Changes replace those up to lastLSN. hasPin is true if its IsPinned is of this session.
+func (s *sharedState) storeCheck(state logview.SourceState, lastLSN walformat.LSN, hasPin bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	later := slices.DeleteFunc(s.state.Changes, func(change walformat.CatalogChange) bool { return change.LSN <= lastLSN })
 	state.Changes = slices.Concat(state.Changes, later)
-	s.state, s.encoded = state, state.EncodeJSON()
+	s.state, s.hasPin = state, hasPin
+	s.encodeState()
 	wait.Notify(s.updates)
 }
 

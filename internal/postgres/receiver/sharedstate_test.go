@@ -19,7 +19,7 @@ func TestSecondChangeIsHeldUntilACheckOrTheTimeout(t *testing.T) {
 		shared.addChange(walformat.CatalogChange{LSN: 20})
 		shared.addChange(walformat.CatalogChange{LSN: 30})
 		require.Equal(t, "limit with three changes", shared.getConfirmationLimit(), 20)
-		shared.storeCheck(logview.SourceState{}, 10)
+		shared.storeCheck(logview.SourceState{}, 10, true)
 		require.Equal(t, "limit after a check of the first", shared.getConfirmationLimit(), 30)
 		time.Sleep(changeHoldTimeout + time.Millisecond)
 		require.Equal(t, "limit after the timeout", shared.getConfirmationLimit(), math.MaxUint64)

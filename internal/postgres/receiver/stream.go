@@ -61,6 +61,8 @@ type stream struct {
 	markers  *lineage.MarkerWriter
 	// Changes of the catalog before minChangeLSN precede the database's first check.
 	minChangeLSN walformat.LSN
+	// sessionLSN is the end of the server's WAL when the session began.
+	sessionLSN walformat.LSN
 	// appendedLimit is the flushLimit that applies once the appends so far are saved.
 	appendedLimit walformat.LSN
 	// isAwaitingMessage is true once the read deadline of the next message is set.
@@ -106,7 +108,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *pgserver.Server, start
 		Cursor: start, conn: hijacked.Conn, frontend: hijacked.Frontend,
 		pipeline: r.log.NewPipeline(ctx, getSocket(hijacked.Conn), start.StartAfter),
 		reports:  r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel, input: source.Host.Input,
-		shared: shared, markers: markers, isSlotAwaited: &r.isSlotAwaited,
+		shared: shared, markers: markers, isSlotAwaited: &r.isSlotAwaited, sessionLSN: source.Flushed.LSN,
 	}
 	s.Scanner.UniqueStart, s.Scanner.UniqueEnd = source.UniqueLSN, source.UniqueEnd
 	s.appendedLimit = lineage.GetFlushLimit(source.Format, source.UniqueLSN, source.UniqueEnd)
@@ -246,6 +248,10 @@ func (s *stream) appendWAL(lsn walformat.LSN, data []byte) error {
 		if change.LSN >= s.minChangeLSN {
 			s.shared.addChange(change)
 		}
+	}
+	if s.Scanner.ShutdownLSN != 0 && s.Scanner.ShutdownLSN < s.sessionLSN {
+		s.Scanner.ShutdownLSN = 0
+		s.shared.noteRestart(s.sessionLSN)
 	}
 	s.State = s.shared.getEncoded()
 	for len(data) > 0 && s.logFailure.Load() == nil {

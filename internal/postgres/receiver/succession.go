@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
+	"github.com/epochlog/epochlog/internal/postgres/lineage"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/pgserver"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -18,7 +19,8 @@ var errNotFencedIn = errors.New("the server may be a copy of the database, and n
 // checkSuccession keeps a copy from displacing the database. While the database writes nothing, a copy has
 // all of the log's WAL, so only the operator's intent tells them apart: a promotion after a fence, a switchover,
 // or a receiver that has no other server to choose.
-func (r *receiver) checkSuccession(ctx context.Context, a *logview.View, source *pgserver.Server, lastHost string) error {
+func (r *receiver) checkSuccession(ctx context.Context, a *logview.View, source *pgserver.Server, last logview.SourceState) error {
+	lastHost := last.Host
 	isNewTimeline, advice := source.Flushed.Timeline > a.Last.Timeline, "list only its host and its standbys"
 	rivals := source.OtherHosts
 	// Neither a base backup nor a standby has the slot, but a snapshot of lastHost's disk does.
@@ -30,7 +32,7 @@ func (r *receiver) checkSuccession(ctx context.Context, a *logview.View, source 
 	}
 	var cause error
 	if isNewTimeline {
-		if isMeant, err := source.IsMeantBy(ctx, r.log, a); err != nil || isMeant {
+		if isMeant, err := checkPromotion(ctx, r.log, a, source, last.Successors); err != nil || isMeant {
 			return err
 		}
 		cause = r.checkOtherReceivers(ctx, source)
@@ -41,6 +43,37 @@ func (r *receiver) checkSuccession(ctx context.Context, a *logview.View, source 
 		return nil
 	}
 	return fmt.Errorf("%w: it is on timeline %d, and %w; only if it is to replace the database, %s", errNotFencedIn, source.Flushed.Timeline, cause, advice)
+}
+
+// checkPromotion is pgserver.Server.IsMeantBy. It refuses a promoted standby that a later fence has superseded, whatever
+// the other hosts are, since that fence has promised that the server returns no COMMIT.
+func checkPromotion(
+	ctx context.Context, log logview.ReceiverLog, a *logview.View, source *pgserver.Server, successors []logview.Successor,
+) (isMeant bool, _ error) {
+	isMeant, err := source.IsMeantBy(ctx, log, a)
+	isSuperseded := errors.Is(err, pgserver.ErrPromotedEarlier)
+	if isSuperseded && len(successors) == 0 {
+		return false, nil
+	} else if isMeant && a.Fence.Timeline != 0 && len(successors) > 1 {
+		isSuperseded, err = isEarlierSuccessor(ctx, source, successors)
+	}
+	if isSuperseded {
+		return false, fmt.Errorf("the server on timeline %d is %w, since a later fence was for another server; only if that one is not "+
+			"to be the database, run `epochlog postgres fence --lift`", source.Flushed.Timeline, lineage.ErrFenced)
+	}
+	return isMeant, err
+}
+
+// isEarlierSuccessor reports whether source is one of successors, and not the last.
+func isEarlierSuccessor(ctx context.Context, source *pgserver.Server, successors []logview.Successor) (bool, error) {
+	startedAt, err := source.QueryValue(ctx, pgserver.StartTimeQuery)
+	if err != nil && !pgserver.IsLoginRefused(err) {
+		return false, err
+	}
+	isSource := func(successor logview.Successor) bool {
+		return successor.StartedAt == startedAt || slices.Contains(successor.Hosts, pgserver.IdentifyHost(source.Host))
+	}
+	return slices.ContainsFunc(successors, isSource) && !isSource(successors[len(successors)-1]), nil
 }
 
 // checkOtherReceivers fails if the log has had another source since the server was promoted. It remembers

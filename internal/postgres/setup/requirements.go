@@ -316,7 +316,7 @@ func checkPinned(s *state) *Finding {
 		names, isEquivalent = addStandbyName(names, s.options.Database.ApplicationName)
 	}
 	finding := &Finding{Problem: "the server's command line does not make commits wait for the log, " +
-		"so `epochlog postgres fence` is refused once the server's host is lost"}
+		"so `epochlog postgres fence` is refused unless the server has been shut down"}
 	program, arguments := parseCommandLine(s.CommandLine)
 	switch {
 	case !isEquivalent: // A command with names would drop the operator's synchronous standbys.

@@ -35,7 +35,8 @@ type CatalogChange struct {
 // Those name the catalog by OID, and include the changes of subtransactions and of a prepared transaction.
 type ChangeScanner struct {
 	Format
-	magic uint16
+	// statisticsItemBytes depends on the server's version, and is 0 until a page has shown that.
+	statisticsItemBytes int
 	// isStarted is false before the first WAL. isPartial is true while the current record began before that.
 	isStarted, isPartial bool
 	// record holds the current record, or only its header unless it is a commit. remainingBytes of it are still to come.
@@ -44,6 +45,15 @@ type ChangeScanner struct {
 	// UniqueStart and UniqueEnd delimit the last complete record that is unique, or whose start the scanner has not seen.
 	// Each COMMIT waits for the end of such a record.
 	UniqueStart, UniqueEnd LSN
+	// ShutdownLSN is the start of the first shutdown checkpoint since it was 0. A crash recovery ends with one too.
+	ShutdownLSN LSN
+}
+
+// ReadVersion takes the header of the page in which the first call of Scan starts.
+func (s *ChangeScanner) ReadVersion(pageHeader []byte) {
+	if s.statisticsItemBytes = 12; binary.NativeEndian.Uint16(pageHeader) >= firstWideStatisticsMagic {
+		s.statisticsItemBytes = 16
+	}
 }
 
 // Scan takes the WAL at lsn, which follows that of the previous call. Like a walsender's message, it starts and ends
@@ -65,7 +75,7 @@ func (s *ChangeScanner) scanPage(changes []CatalogChange, lsn LSN, page []byte) 
 		if !isValid {
 			return changes // It is the padding after a segment switch.
 		}
-		s.magic = binary.NativeEndian.Uint16(page)
+		s.ReadVersion(page)
 		if header.Flags&FlagContinuation == 0 {
 			s.remainingBytes, s.isPartial = 0, false // A crash may have aborted the record.
 		} else if s.remainingBytes = LSN(binary.NativeEndian.Uint32(page[PageRemainderIndex:])); !s.isStarted {
@@ -87,8 +97,11 @@ func (s *ChangeScanner) scanPage(changes []CatalogChange, lsn LSN, page []byte) 
 		s.record = append(s.record, part[:headerPartBytes]...)
 		s.remainingBytes -= LSN(len(part))
 		lsn = (lsn + LSN(len(part)) + recordAlignment - 1) &^ (recordAlignment - 1)
-		if s.remainingBytes == 0 && (s.isPartial || len(s.record) >= RecordHeaderBytes && parseRecordType(s.record).IsUnique()) {
+		hasHeader := !s.isPartial && len(s.record) >= RecordHeaderBytes
+		if s.remainingBytes == 0 && (s.isPartial || hasHeader && parseRecordType(s.record).IsUnique()) {
 			s.UniqueStart, s.UniqueEnd = s.recordLSN, lsn
+		} else if hasHeader && s.ShutdownLSN == 0 && parseRecordType(s.record) == TypeShutdownCheckpoint {
+			s.ShutdownLSN = s.recordLSN
 		}
 		if s.isPartial && s.remainingBytes == 0 {
 			changes, s.isPartial = append(changes, CatalogChange{LSN: s.recordLSN}), false
@@ -128,16 +141,12 @@ func (s *ChangeScanner) parseCommit() (change CatalogChange, isChange bool) {
 	}
 	fields.readArray(flags&hasSubtransactions != 0, 4)
 	fields.readArray(flags&hasFiles != 0, 12)
-	if s.magic >= firstWideStatisticsMagic {
-		fields.readArray(flags&hasStatistics != 0, 16)
-	} else {
-		fields.readArray(flags&hasStatistics != 0, 12)
-	}
+	fields.readArray(flags&hasStatistics != 0, s.statisticsItemBytes)
 	messages, transactionID := fields.readArray(true, invalidationBytes), binary.NativeEndian.Uint32(s.record[recordTransactionIndex:])
 	if flags&hasPreparedID != 0 {
 		transactionID = fields.readUint32()
 	}
-	if fields.isTruncated {
+	if fields.isTruncated || flags&hasStatistics != 0 && s.statisticsItemBytes == 0 {
 		return CatalogChange{LSN: s.recordLSN}, true
 	}
 	for ; len(messages) > 0 && !isChange; messages = messages[invalidationBytes:] {

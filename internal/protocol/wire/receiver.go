@@ -44,7 +44,7 @@ const (
 	// A reply in this state means that the server answers, and that the check is still running. A query with
 	// the reply's CheckID continues the wait.
 	ReceiverQuery ReceiverState = "query"
-	// ReceiverNodeQuery is not a receiver's state either. The node answers at once with NodeTime and the fields after it.
+	// ReceiverNodeQuery is not a receiver's state either. The node answers with NodeTime and the fields after it.
 	ReceiverNodeQuery ReceiverState = "node_query"
 	// ReceiverFeed is the state of `postgres serve`, which reports only Replicas. No spare or fence sees it.
 	ReceiverFeed ReceiverState = "feed"
@@ -91,7 +91,7 @@ type ReceiverStatus struct {
 	Exceptions []AsyncException `json:"exceptions,omitempty"`
 	// UnverifiedReason, if set, says why the server could not be checked, although it was streaming.
 	UnverifiedReason string `json:"unverified_reason,omitempty"`
-	// UnpinnedReason, if set, says which setting of the server can change without a restart. A fence then needs an answer of the server.
+	// UnpinnedReason, if set, says which setting of the server can change without a restart. A fence then needs its shutdown.
 	UnpinnedReason string `json:"unpinned_reason,omitempty"`
 	// RefusingHosts holds those of ListedHosts that have answered a detached receiver, but could not be checked.
 	RefusingHosts []string `json:"refusing_hosts,omitempty"`

@@ -1,0 +1,13 @@
+# `default` could take the standby name of a log that was created later
+
+**Found by.** A model's review of the documented limits; a model tester then reproduced it.
+
+**Symptom.** The receiver of that log confirmed commits after a fence of `default`.
+
+**Cause.** The name was compared only with the logs that existed, and only for `default`.
+
+**Fix.** A new set-up of `default` refuses each name that starts with `epochlog_`. An existing one keeps its name, and `attach` then refuses the named log.
+
+**Cost.** None.
+
+**Test.** `TestPostgresNamedLogTakesNoNameOfAnotherLog`, `TestPostgresNamedLogIsNotAttachedWhileDefaultHasItsName`

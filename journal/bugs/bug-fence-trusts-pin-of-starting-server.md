@@ -1,0 +1,13 @@
+# The fence trusted the pin of a server that was starting
+
+**Found by.** An independent model tester of the PostgreSQL connector.
+
+**Symptom.** A host rebooted, and started PostgreSQL without the options. The fence passed during its crash recovery, and the server then returned commits.
+
+**Cause.** The answer "starting up" counted as silence.
+
+**Fix.** It counts as an answer. The fence waits until it can check the server, and otherwise refuses.
+
+**Cost.** A failover waits for the old primary's crash recovery, or for an operator to stop it.
+
+**Test.** `TestPostgresFenceTrustsNoPinOfAServerThatIsStarting`
