@@ -76,6 +76,18 @@ func (r *Replica) checkFenceChange(peer *pki.Identity, payload record.Payload) *
 	return nil
 }
 
+// prepareFenceRefusal returns the replication.Request.RefuseFenceChange of peer.
+func (r *Replica) prepareFenceRefusal(peer *pki.Identity) func() *wire.Error {
+	refusal := r.checkAccess(peer, topology.RightFence)
+	if refusal == nil {
+		return nil
+	}
+	return func() *wire.Error {
+		r.host.audit.RecordRefusal(peer, r.getAuditedName(), refusal)
+		return refusal
+	}
+}
+
 // getAuditedName returns the log's name, or nothing while the replica has no configuration.
 func (r *Replica) getAuditedName() string {
 	if configuration := r.GetConfiguration(); configuration != nil {

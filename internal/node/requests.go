@@ -179,7 +179,7 @@ func (c *session) finishAppend() {
 	request.LogKind = c.conn.Hello.LogKind
 	if refusal == nil && request.LogKind == topology.LogKindPostgres { // A log of WAL refuses the writers of any other kind.
 		refusal = r.checkFenceChange(&c.conn.Peer, message.Payload)
-		request.MustKeepFence = r.checkAccess(&c.conn.Peer, topology.RightFence) != nil
+		request.RefuseFenceChange = r.prepareFenceRefusal(&c.conn.Peer)
 	}
 	switch cost := getAppendCost(len(message.Payload)); {
 	case refusal != nil:

@@ -23,11 +23,11 @@ func TestFenceRecordNeedsTheFenceRight(t *testing.T) {
 	defer handle.Close()
 
 	ctx, database := cluster.NewContext(), walformat.Database{SystemID: 1, SegmentBytes: 1 << 20}
-	cursor := logview.Cursor{Database: database, Next: walformat.Position{Timeline: 1}, Fence: logview.Fence{Timeline: 1}}
+	cursor := logview.Cursor{Database: database, Next: walformat.Position{Timeline: 1}}
 	walRecords, _ := cursor.Advance(new([]byte), []byte("WAL"))
 	_, err = handle.Append(ctx, walRecords...)
 	require.NoError(t, err)
-	markers := [][]byte{logview.EncodeFence(database, cursor.Fence), logview.EncodeMarker(database, logview.KindLift, 1)}
+	markers := [][]byte{logview.EncodeFence(database, logview.Fence{Timeline: 1}), logview.EncodeMarker(database, logview.KindLift, 1)}
 	for _, marker := range markers {
 		_, err = handle.Append(ctx, marker)
 		expectForbidden(t, "an append that changes the fence", err)

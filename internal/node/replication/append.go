@@ -16,8 +16,8 @@ type Request struct {
 	wire.Append
 	// LogKind is the kind of log that the writer declared, if any.
 	LogKind topology.LogKind
-	// MustKeepFence marks a writer of WAL that lacks topology.RightFence.
-	MustKeepFence bool
+	// RefuseFenceChange is set for a writer of WAL that lacks topology.RightFence. It audits and returns the refusal, without blocking.
+	RefuseFenceChange func() *wire.Error
 	// MayKeepPayload lets Submit take the payload's memory instead of copying it.
 	MayKeepPayload bool
 	// HasFlowControl marks a writer that bounds its unanswered appends and cannot retry one. Limits and overload only delay it.
@@ -129,7 +129,7 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 		if refusal == nil {
 			refusal = p.checkCondition(request)
 		}
-		if refusal == nil && request.MustKeepFence {
+		if refusal == nil && request.RefuseFenceChange != nil {
 			refusal = p.checkKeptFence(request)
 		}
 		if refusal != nil {

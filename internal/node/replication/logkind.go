@@ -68,7 +68,7 @@ func (p *primary) checkKeptFence(request *Request) *wire.Error {
 		p.loadWALTail()
 		return wire.NewError(wire.CodeUnavailable, "the primary is reading its last records, to learn whether they are fenced")
 	case !state.tail.KeepsFence(request.Payload):
-		return wire.NewError(wire.CodeForbidden, "the append would start or end a PostgreSQL fence, which needs the right %s", topology.RightFence)
+		return request.RefuseFenceChange()
 	}
 	return nil
 }

@@ -47,7 +47,9 @@ type DatabaseStatus struct {
 	SpareCount int `json:"spare_count"`
 
 	isAsyncAccepted bool
-	failedLogins    []*wire.ReceiverStatus
+	// isConnecting is true while the receiver of a new primary has found no problem but its predecessor's slot.
+	isConnecting bool
+	failedLogins []*wire.ReceiverStatus
 	// embedded is the report of the receiver in the log's primary, or nil.
 	embedded *wire.ReceiverStatus
 }
@@ -122,6 +124,9 @@ func describeDatabase(status *Status, replies replySet) *DatabaseStatus {
 	} else if len(receivers) > 0 {
 		first := cmp.Or(wire.FindReceiver(receivers, wire.ReceiverDetached), &receivers[0])
 		database.Detail = "the receiver " + first.Name + " reports: " + cmp.Or(first.Problem, "connecting")
+		database.isConnecting = first.Problem == "" || first.State == wire.ReceiverSpare
+	} else {
+		database.isConnecting = status.Configuration.Database != nil
 	}
 	return database
 }

@@ -13,10 +13,13 @@ import (
 // look like an outage for a moment, and among many logs one of those is nearly always in progress during a rebalance.
 const recheckPeriod = 2 * time.Second
 
-// recheckOutages replaces the status of each log that accepts no writes with a later one, until it does or recheckPeriod has passed.
+// recheckOutages replaces the status of each log that accepts no writes, or whose receiver is connecting, with a later one,
+// until that has ended or recheckPeriod has passed.
 // The other logs keep their first status, since a later round would find some of them in the next switchover.
 func (s *LogStatuses) recheckOutages(ctx context.Context, collect func() (*LogStatuses, error)) {
-	hasOutage := func(status *Status) bool { return !status.Writable }
+	hasOutage := func(status *Status) bool {
+		return !status.Writable || status.Database != nil && status.Database.isConnecting
+	}
 	deadline := time.Now().Add(recheckPeriod)
 	for delay := pollInterval; slices.ContainsFunc(s.Logs, hasOutage) && time.Now().Before(deadline); delay *= 2 {
 		if wait.Sleep(ctx, min(delay, time.Until(deadline))) != nil {

@@ -66,7 +66,7 @@ var requirements = []requirement{
 	{name: "receiver", stage: stageReceiver, isForPrimary: true, check: checkReceiver},
 	{name: "slot", stage: stageReceiver, isForPrimary: true, check: checkSlot},
 	{name: "node_logins", stage: stageReceiver, isForPrimary: true, check: checkNodeLogins},
-	{name: commitLevelSetting, stage: stageCommits, isForPrimary: true, check: checkCommitLevel},
+	{name: commitLevelSetting, stage: stageCommits, check: checkCommitLevel},
 	{name: standbyNamesSetting, stage: stageCommits, isForPrimary: true, check: checkStandbyNames},
 	{name: "exceptions", stage: stageCommits, isForPrimary: true, check: checkExceptions},
 	{name: "pinned", stage: stageFailover, check: checkPinned},
@@ -94,14 +94,18 @@ func checkLog(s *state) *Finding {
 	return finding
 }
 
-// checkPendingReload keeps the reload of a correction from applying the operator's own edit too early.
+// checkPendingReload keeps the reload of a correction from applying the operator's own edit, which may block commits or release them.
 func checkPendingReload(s *state) *Finding {
-	if s.isAttached() || s.isReceiverRequired() || !pgserver.IsStandbyRequired(s.FileStandbyNames, s.options.Database.ApplicationName) {
+	current := s.Settings[standbyNamesSetting]
+	correction, isEquivalent := addStandbyName(current.Value, s.options.Database.ApplicationName)
+	isCorrection := s.isAttached() && isEquivalent && s.FileStandbyNames == correction // Apply may just have written it.
+	if s.FileStandbyNames == current.Value || current.Source == commandLineSource || isCorrection {
 		return nil
 	}
 	return &Finding{
-		Problem: fmt.Sprintf("a configuration file sets synchronous_standby_names to '%s', so the next reload blocks all commits", s.FileStandbyNames),
-		Advice:  "Remove that setting until the log is attached.",
+		Problem: fmt.Sprintf("the configuration files set synchronous_standby_names to '%s' instead of '%s', so the next reload may block all commits",
+			s.FileStandbyNames, current.Value),
+		Advice: "Undo that edit until the log is attached. Or reload the server, if each standby that it requires is connected.",
 	}
 }
 
@@ -235,6 +239,10 @@ func checkCommitLevel(s *state) *Finding {
 	finding := s.newSettingFinding(commitLevelSetting, "on", err.Error())
 	if level.Value == "remote_apply" { // The only correction that weakens what a COMMIT promises.
 		finding.Advice = "First make sure that no application expects to read its own commits on a standby. " + finding.Advice
+		finding.statements = nil
+	} else if members, requiredCount := pgserver.ParseStandbyNames(s.getValue(standbyNamesSetting)); !s.IsStandby && len(members) > 0 &&
+		s.SynchronousCount < requiredCount {
+		finding.Advice = "First connect the standbys that synchronous_standby_names requires, or all commits block. " + finding.Advice
 		finding.statements = nil
 	}
 	return finding

@@ -14,8 +14,12 @@ import (
 	"github.com/epochlog/epochlog/internal/postgres/dsn"
 )
 
-// scramIterationCount is PostgreSQL's default.
-const scramIterationCount = 4096
+const (
+	// scramIterationCount is PostgreSQL's default.
+	scramIterationCount = 4096
+	// firstInheritedGrantVersion is the server_version_num from which each grant, and not the role, says whether it is inherited.
+	firstInheritedGrantVersion = 160000
+)
 
 // verifierPattern matches the iteration count and the salt of a SCRAM verifier.
 var verifierPattern = regexp.MustCompile(`^SCRAM-SHA-256\$(\d{1,7}):([^$]+)\$`)
@@ -26,8 +30,12 @@ func checkRole(s *state) *Finding {
 	case role == nil:
 		return s.newRoleFinding(fmt.Sprintf("the role %s does not exist", name), "CREATE ROLE "+name+" LOGIN REPLICATION IN ROLE pg_read_all_stats")
 	case !role.CanLogIn || !role.CanReplicate || !role.CanReadStatistics:
+		grant := "GRANT pg_read_all_stats TO " + name
+		if s.getInteger("server_version_num") >= firstInheritedGrantVersion {
+			grant += " WITH INHERIT TRUE"
+		}
 		return s.newRoleFinding(fmt.Sprintf("the role %s lacks LOGIN, REPLICATION or the privileges of pg_read_all_stats", name),
-			"ALTER ROLE "+name+" LOGIN REPLICATION INHERIT", "GRANT pg_read_all_stats TO "+name)
+			"ALTER ROLE "+name+" LOGIN REPLICATION INHERIT", grant)
 	default:
 		return nil
 	}

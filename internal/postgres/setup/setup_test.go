@@ -72,3 +72,29 @@ func TestMD5PasswordIsConvertedOnlyForSCRAM(t *testing.T) {
 		}
 	}
 }
+
+func TestAnyEditThatIsNotReloadedStopsTheCorrections(t *testing.T) {
+	for _, test := range []struct {
+		current, file       string
+		isAttached, isFound bool
+	}{
+		{"", "", false, false},
+		{"", "epochlog", false, true},
+		{"", "ANY 1 (epochlog, replica)", false, true},
+		{"", "replica", true, true},
+		{"epochlog", "", true, true},
+		{"replica", "FIRST 2 (epochlog, replica)", true, false},
+	} {
+		s := newTestState(test.current)
+		s.FileStandbyNames, s.status.Database = test.file, &admin.DatabaseStatus{Attached: test.isAttached}
+		require.Equal(t, fmt.Sprintf("a finding for %+v", test), checkPendingReload(s) != nil, test.isFound)
+	}
+}
+
+func TestCommitLevelIsRaisedOnlyIfTheRequiredStandbysAreConnected(t *testing.T) {
+	for synchronousCount, isAutomatic := range []bool{false, true} {
+		s := newTestState("replica")
+		s.Settings[commitLevelSetting], s.SynchronousCount = setting{Value: "local"}, synchronousCount
+		require.Equal(t, fmt.Sprintf("an automatic correction with %d standbys", synchronousCount), checkCommitLevel(s).statements != nil, isAutomatic)
+	}
+}

@@ -29,7 +29,8 @@ const stateQuery = `SELECT json_build_object(
 	'CanReadStatistics', pg_has_role(oid, 'pg_read_all_stats', 'USAGE')) FROM pg_authid WHERE rolname = $1),
 'Rules', (SELECT json_agg(json_build_object('Line', line_number, 'Type', type, 'Databases', database, 'Users', user_name,
 	'Address', address, 'Netmask', netmask, 'Method', auth_method, 'Error', error)) FROM pg_hba_file_rules),
-'Slot', (SELECT json_build_object('IsActive', active) FROM pg_replication_slots WHERE slot_name = $2),
+'Slot', (SELECT json_build_object('IsActive', active, 'ProcessID', active_pid) FROM pg_replication_slots WHERE slot_name = $2),
+'SynchronousCount', (SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')),
 'SlotCount', (SELECT count(*) FROM pg_replication_slots),
 'OtherSenderCount', (SELECT count(*) FROM pg_stat_replication WHERE application_name <> $3 AND state <> 'startup'),
 'IsReceiverCurrent', EXISTS (SELECT FROM pg_stat_replication JOIN pg_replication_slots ON active_pid = pid
@@ -58,7 +59,12 @@ type state struct {
 		CanLogIn, CanReplicate, CanReadStatistics bool
 		Verifier                                  string
 	}
-	Slot                        *struct{ IsActive bool }
+	Slot *struct {
+		IsActive  bool
+		ProcessID uint32
+	}
+	// SynchronousCount is the number of connected standbys that can confirm a COMMIT.
+	SynchronousCount            int
 	Rules                       []accessRule
 	SlotCount, OtherSenderCount int
 	// IsReceiverCurrent is true if the walsender of the receiver's slot has sent its backlog, and has had a reply.
@@ -129,7 +135,11 @@ func (s *state) readServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	standbys, err := commitcheck.ListStandbyExceptions(ctx, server, s.getValue(standbyNamesSetting), database.ApplicationName, 0)
+	var receiverID uint32
+	if s.Slot != nil && s.isAttached() {
+		receiverID = s.Slot.ProcessID
+	}
+	standbys, err := commitcheck.ListStandbyExceptions(ctx, server, s.getValue(standbyNamesSetting), database.ApplicationName, receiverID)
 	if err != nil {
 		return err
 	}
