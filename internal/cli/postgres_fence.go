@@ -60,11 +60,12 @@ promote another replica, or run this command with --lift.`,
 			} else {
 				state, err = fence.Fence(ctx, logClient, options)
 			}
-			if errors.Is(err, fence.ErrNotFenced) {
+			switch {
+			case errors.Is(err, fence.ErrNotFenced):
 				return withExitStatus(exitRefused, err)
-			} else if errors.Is(err, fence.ErrUnconfirmed) && !errors.Is(err, client.ErrUnknown) {
+			case errors.Is(err, fence.ErrUnconfirmed) && !errors.Is(err, client.ErrUnknown):
 				return withExitStatus(exitError, err)
-			} else if err != nil {
+			case err != nil:
 				return withOutcomeStatus(err)
 			}
 			state.UnverifiedReason = hint.AddLogFlag(state.UnverifiedReason, getLogName(command))

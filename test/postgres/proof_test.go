@@ -85,15 +85,14 @@ func TestPostgresFenceStopsAPinnedPrimaryThatIsCutOffAndReconfigured(t *testing.
 	receiver.stop(syscall.SIGKILL)
 	link.setBlocked(true)
 
-	// All of the log restarts too, and meanwhile an operator tries to let commits return.
-	names := []string{"main-1", "main-2", "main-3", "east-1"}
-	require.NoError(t, f.cluster.Kill(names...))
+	// The log's primary is lost too, and meanwhile an operator tries to let commits return.
+	lostName := f.cluster.GetStatus().Primary
+	require.NoError(t, f.cluster.Kill(lostName))
 	primary.execute("ALTER SYSTEM SET synchronous_commit = local", "ALTER SYSTEM SET synchronous_standby_names = ''")
 	primary.reloadSettings()
 	primary.startCommit("ALTER ROLE loader SET synchronous_commit = off")
 	primary.awaitCondition(hasWaitingCommit)
-	require.NoError(t, f.cluster.Start(names...))
-	f.cluster.AwaitHealthy()
+	f.cluster.AwaitStatus("another primary", func(status *admin.Status) bool { return status.Writable && status.Primary != lostName })
 
 	f.cluster.MustRun("", "postgres", "fence")
 	loader := *primary

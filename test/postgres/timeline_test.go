@@ -328,12 +328,12 @@ func checkFenceAdmitsOnlyALaterPromotion(t *testing.T, hasDSN bool) {
 	promoted.execute("SELECT pg_promote()")
 	replica.awaitCondition("count(*) = 1 FROM commits")
 
-	arguments := []string{"postgres", "fence"}
+	arguments, refusal := []string{"postgres", "fence"}, "the server may be a copy"
 	if hasDSN {
-		arguments = append(arguments, "--dsn", replica.dsn)
+		arguments, refusal = append(arguments, "--dsn", replica.dsn), "the server on timeline 2 is fenced"
 	}
 	f.cluster.MustRun("", arguments...)
 	receiver = f.startReceiver(joinHosts("", restored.getPort(), promoted.getPort(), primary.getPort(), replica.getPort()))
-	receiver.awaitOutput(promoted.getAddress() + ": the server may be a copy")
+	receiver.awaitOutput(promoted.getAddress() + ": " + refusal)
 	replica.execute("SELECT pg_promote()", "INSERT INTO commits VALUES (2)")
 }
