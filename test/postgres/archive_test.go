@@ -94,6 +94,12 @@ func TestPostgresRestoresFromTheArchive(t *testing.T) {
 // newArchivingFixture archives to a directory that PostgreSQL's user can read only through its group, as documented.
 func newArchivingFixture(t *testing.T) (f *fixture, url string) {
 	f = newFixture(t, clustertest.NewStableTopology())
+	return f, f.startArchiving()
+}
+
+// startArchiving returns the URL of a directory that PostgreSQL's user can read.
+func (f *fixture) startArchiving() (url string) {
+	t := f.t
 	var owner unix.Stat_t
 	require.NoError(t, unix.Stat(f.directory, &owner))
 	require.NoError(t, os.Mkdir(f.getPath("archive"), 0o750))
@@ -101,7 +107,7 @@ func newArchivingFixture(t *testing.T) (f *fixture, url string) {
 	url = "file://" + f.getPath("archive")
 	f.cluster.MustRun("", "policy", "set", "archive_interval", "200ms", "--yes")
 	f.cluster.MustRun("", "policy", "set", "archive_url", url, "--yes")
-	return f, url
+	return url
 }
 
 func (f *fixture) awaitArchived() {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -134,4 +135,32 @@ func TestPostgresBackupsFollowTheArchiveAndLackNoDatabase(t *testing.T) {
 	primary.commitRow(1)
 	f.awaitArchived()
 	require.Equal(t, "the state in the new store", f.listBackups("--archive", move[3]).getStates(id), "current")
+}
+
+func TestPostgresBackupsOfThePreviousReleaseRestore(t *testing.T) {
+	t.Parallel()
+	previous := clustertest.GetPreviousBinary(t)
+	f := &fixture{installation: newInstallation(t), cluster: clustertest.StartPreviousRelease(t, clustertest.NewStableTopology(), previous)}
+	f.installRestoreCommand(f.cluster.GetContextPath())
+	url := f.startArchiving()
+	runPrevious := func(arguments ...string) string {
+		t.Helper()
+		arguments = append([]string{"--context", f.cluster.GetContextPath(), "postgres", "backup", "--json"}, arguments...)
+		result := clustertest.RunExecutable(t, previous, f.directory, arguments...)
+		require.Equal(t, fmt.Sprint("the status of ", result), result.Status, 0)
+		return result.Stdout
+	}
+	primary, _ := f.startPrimary()
+	older := decodeJSON[backupCreations](t, runPrevious("create", "--dsn", primary.dsn)).Logs[0].Backup.ID
+	afterOne := primary.commitRow(1)
+	primary.commitRow(2)
+	f.awaitArchived()
+	f.restoreFromArchive(older, "by-time", "--archive", url, "--target-time", afterOne).expectOnlyCommits("1")
+
+	newer := f.createBackup("--dsn", primary.dsn)
+	f.awaitArchived()
+	require.Equal(t, "the states for that release", decodeJSON[backupList](t, runPrevious("list")).getStates(older, newer), "current current")
+	runPrevious("delete", newer, "--yes")
+	require.Equal(t, "the states after its deletion", f.listBackups().getStates(older, newer), "current incomplete")
+	f.restoreFromArchive(older, "latest").expectOnlyCommits("1,2")
 }

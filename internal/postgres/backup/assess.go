@@ -47,7 +47,13 @@ func ignoreLackOfWAL(err error) error {
 func (r *Repository) newAssessor(ctx context.Context) (*assessor, error) {
 	generations, err := r.Snapshot.ListGenerations(ctx)
 	s := &assessor{Repository: r, generations: generations}
-	listArchived := sync.OnceValues(func() (ids.RangeSet, error) { return r.Snapshot.ListCurrentRanges(ctx) })
+	listArchived := sync.OnceValues(func() (ids.RangeSet, error) {
+		readable, withoutKey, err := r.Snapshot.ListCurrentRanges(ctx)
+		if r.HasCluster() { // The nodes decrypt the WAL.
+			return readable, err
+		}
+		return readable.Subtract(withoutKey), err
+	})
 	for index, generation := range generations {
 		s.openers = append(s.openers, sync.OnceValues(func() (reach Reach, err error) {
 			reach.Generation, reach.needsArchive = generation, r.HasCluster() && index < len(generations)-1

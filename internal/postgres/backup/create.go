@@ -185,7 +185,7 @@ func (r *Repository) finishDescriptor(ctx context.Context, a *logview.View, b *B
 	if err := r.writeDescriptor(ctx, b, descriptorName, descriptorCopyName); err != nil {
 		return err
 	}
-	// A change of archive_url looks for descriptors first, so one of the two sees the other.
+	// A later change of archive_url sees the descriptor.
 	if err := r.Policy.confirm(ctx); err != nil {
 		return err
 	}

@@ -166,7 +166,12 @@ func TestOutdatedNodeDeletesNothing(t *testing.T) {
 	require.ErrorContains(t, err, "have changed")
 	f.requireState("a b c d", 5)
 
-	f.configuration.ForcedTerm = 2 // The store lacks the branch of that override.
+	f.configuration.Term = 0 // The store has the branch of a later term, which another site's override may have begun.
+	f.committed = new(f.configuration)
+	f.mustExpire()
+	f.requireState("a b c d", 5)
+
+	f.configuration.Term, f.configuration.ForcedTerm = 2, 2 // The store lacks the branch of that override.
 	f.committed = new(f.configuration)
 	f.mustExpire()
 	f.requireState("a b c d", 5)

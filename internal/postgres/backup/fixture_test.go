@@ -84,6 +84,17 @@ func (f *fixture) openLog() {
 	f.log = log
 }
 
+// continueAsNewCluster does what `init --from-archive` does.
+func (f *fixture) continueAsNewCluster() {
+	continuation, err := f.openRepository().Snapshot.Continue(f.t.Context(), f.hostTime)
+	require.NoError(f.t, err)
+	f.configuration.Cluster += "x"
+	f.configuration.Term, f.configuration.Archive.Ancestors = continuation.Term, continuation.Ancestors
+	f.createArchive()
+	f.openLog()
+	require.NoError(f.t, f.log.Append(continuation.Batches))
+}
+
 // setAge sets both clocks to dayCount days before the present.
 func (f *fixture) setAge(dayCount int) {
 	f.hostTime = time.Now().Add(-time.Duration(dayCount) * units.Day)

@@ -286,6 +286,9 @@ type damageError struct {
 }
 
 func (e damageError) Error() string {
+	if errors.Is(e.cause, archive.ErrDamaged) {
+		return e.cause.Error()
+	}
 	return fmt.Sprintf("%v %s: %v", archive.ErrDamaged, e.key, e.cause)
 }
 

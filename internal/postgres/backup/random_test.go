@@ -149,13 +149,7 @@ func (s *scenario) moveArchive() {
 }
 
 func (s *scenario) restoreCluster() {
-	continuation, err := s.openRepository().Snapshot.Continue(s.t.Context(), s.hostTime)
-	require.NoError(s.t, err)
-	s.configuration.Cluster += "x"
-	s.configuration.Term, s.configuration.Archive.Ancestors = continuation.Term, continuation.Ancestors
-	s.createArchive()
-	s.openLog()
-	require.NoError(s.t, s.log.Append(continuation.Batches))
+	s.continueAsNewCluster()
 	s.commit()
 }
 
@@ -191,9 +185,10 @@ func (s *scenario) withLostWAL() {
 	}
 }
 
-// withLostKey hides the key of the oldest object, unless that is the present one.
+// withLostKey hides the key of some object, unless that is the present one.
 func (s *scenario) withLostKey() {
-	if _, keyID := archive.ParseEncryptedKey(s.listEntries("/segments/")[0].Key); keyID != s.configuration.Policy.Archive.KeyID {
+	entries := s.listEntries("/segments/")
+	if _, keyID := archive.ParseEncryptedKey(entries[s.random.IntN(len(entries))].Key); keyID != s.configuration.Policy.Archive.KeyID {
 		s.lostKey = keyID
 		s.checkListedRanges()
 		s.requireWindowKept(s.deleteBackup)

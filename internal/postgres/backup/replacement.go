@@ -173,6 +173,8 @@ func (p *replacementProof) checkUsable(ctx context.Context, b *Backup) error {
 				"about archive_interval after its end", b.ID)}
 		case archived.State != StateRestorable:
 			return unusableError{archived.CheckRestorable()}
+		case b.Reach.IsLogEnd && !archived.Reach.IsLogEnd && !archived.Reach.view.IsCutOff:
+			return unusableError{fmt.Errorf("the archive lacks WAL after %s, or this command lacks its key", b.ID)}
 		}
 	}
 	err := p.ReadExtents(ctx, b, DefaultJobCount(), p.progress, func(Extent) error { return nil })

@@ -345,7 +345,7 @@ func (r *Repository) checkObjects(ctx context.Context, b *Backup) error {
 	case b.isMarkedDamaged:
 		b.setProblem(StateDamaged, "its last verification found a damaged part")
 	case b.keyID != "" && !r.HasCluster(): // With a cluster, a command that only lists needs no key.
-		if _, err := r.getStore().Read(ctx, b.getPartKey(0), 0, make([]byte, 1)); errors.Is(err, archive.ErrNoKey) {
+		if err := r.Snapshot.CheckObjectKey(ctx, b.getPartKey(0)); err != nil {
 			b.setProblem(StateUnreadable, "%v", err)
 		}
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -64,14 +65,27 @@ func ListEntries(ctx context.Context, store Store, directory string) iter.Seq2[E
 	return listEntries(ctx, store, directory, "")
 }
 
-// ListCurrentRanges returns the log that can be read now, also after Last.
-func (s *Snapshot) ListCurrentRanges(ctx context.Context) (ids.RangeSet, error) {
+// ListCurrentRanges returns the log that can be read now, also after Last, and the part of that whose key this process lacks.
+func (s *Snapshot) ListCurrentRanges(ctx context.Context) (readable, withoutKey ids.RangeSet, err error) {
 	current, err := readAuthenticSnapshot(ctx, s.archive.store, s.Entry, s.archive.plaintextEnd.Load())
 	if err != nil || !current.HasSegment() {
-		return nil, err
+		return nil, nil, err
 	}
-	readable, _, err := current.ListRanges(ctx)
-	return readable, err
+	readable, _, encrypted, err := current.listRanges(ctx)
+	for _, log := range encrypted {
+		if s.CheckObjectKey(ctx, log.objectKey) != nil {
+			withoutKey = withoutKey.Union(log.ranges)
+		}
+	}
+	return readable, withoutKey, err
+}
+
+// CheckObjectKey returns ErrNoKey if this process cannot decrypt the object at key, and no other error.
+func (s *Snapshot) CheckObjectKey(ctx context.Context, key string) error {
+	if _, err := s.archive.store.Read(ctx, key, 0, make([]byte, 1)); errors.Is(err, ErrNoKey) {
+		return err
+	}
+	return nil
 }
 
 // BackupReview is what the uploader of a log of WAL knows of its base backups. It is immutable.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // suspectNameFormat has the offset and position of the start and the end of a range.
@@ -16,6 +17,8 @@ const suspectNameFormat = "%016x-%016x-%016x-%016x.json"
 type inventory struct {
 	// listed has every object. The others are parts of it.
 	listed, inherited, cold, wrongSize ids.RangeSet
+	// encrypted has the log under each key, as of the last refresh alone.
+	encrypted map[topology.ArchiveKeyID]encryptedLog
 	// last is the last object, or nil.
 	last *Segment
 	// failures holds the error of each suspect that did not pass its check.
@@ -24,14 +27,23 @@ type inventory struct {
 	servedRanges map[ids.Range]ids.Range
 }
 
+// encryptedLog is the log under one key, and the name of one of its objects.
+type encryptedLog struct {
+	ranges    ids.RangeSet
+	objectKey string
+}
+
 // refresh replaces what is known from the segment boundary from on with a listing of up to
 // maxCount segments. It returns the end of that part, which is unbounded at the archive's end.
 func (v *inventory) refresh(ctx context.Context, l *Log, from ids.Point, maxCount int) (end ids.Point, err error) {
 	var found inventory
 	end, servedRanges := ids.UnboundedPoint, map[ids.Range]ids.Range{}
+	v.encrypted = map[topology.ArchiveKeyID]encryptedLog{}
 	for segment, err := range l.listAfter(ctx, from) {
 		if err != nil {
 			return from, err
+		} else if segment.KeyID != "" {
+			v.encrypted[segment.KeyID] = encryptedLog{v.encrypted[segment.KeyID].ranges.Union(ids.RangeSet{segment.GetServedRange()}), segment.Key}
 		}
 		if found.add(l, &segment); segment.GetServedRange() != segment.GetRange() {
 			servedRanges[segment.GetRange()] = segment.GetServedRange()

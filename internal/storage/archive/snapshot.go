@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -142,21 +143,27 @@ func (s *Snapshot) openBranch(ctx context.Context, a *Archive) (last *Segment, e
 // ListRanges returns the log that can be read, and that in cold storage. It lists every object,
 // and rereads those that a node has failed to read.
 func (s *Snapshot) ListRanges(ctx context.Context) (readable, cold ids.RangeSet, err error) {
+	readable, cold, _, err = s.listRanges(ctx)
+	return readable, cold, err
+}
+
+func (s *Snapshot) listRanges(ctx context.Context) (readable, cold ids.RangeSet, encrypted []encryptedLog, err error) {
 	var listed inventory
 	if _, err := listed.refresh(ctx, s.Log, ids.Point{}, math.MaxInt); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
+	encrypted = slices.Collect(maps.Values(listed.encrypted))
 	suspects, err := s.listSuspects(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	for _, suspect := range suspects {
 		if err := listed.checkSuspect(ctx, s.Log, nil, suspect); err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 	}
 	visible := ids.NewRangeSet(ids.Range{End: s.Last.End})
-	return listed.getReadable().Intersect(visible), listed.getUnreadable(ErrCold).Intersect(visible), nil
+	return listed.getReadable().Intersect(visible), listed.getUnreadable(ErrCold).Intersect(visible), encrypted, nil
 }
 
 // FindAgeLimit returns the end of the last segment that is older than both now and the newest record by more than age, or the zero Point.
