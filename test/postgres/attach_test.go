@@ -59,12 +59,20 @@ func (f *fixture) awaitDatabase(description string, isDone func(*admin.DatabaseS
 
 func (f *fixture) scrapeMetrics(node string) string {
 	f.t.Helper()
+	return f.sendRequest(http.MethodGet, node, "/metrics", "")
+}
+
+// sendRequest returns the body of the response, whatever its status.
+func (f *fixture) sendRequest(method, process, path, content string) string {
+	f.t.Helper()
 	clientContext, err := config.LoadContext(f.cluster.GetContextPath())
 	require.NoError(f.t, err)
 	credentials, err := pki.Load(clientContext.TLS)
 	require.NoError(f.t, err)
-	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "https://"+f.cluster.FindProcess(node).Address+"/metrics", nil)
+	url := "https://" + f.cluster.FindProcess(process).Address + path
+	request, err := http.NewRequestWithContext(f.t.Context(), method, url, strings.NewReader(content))
 	require.NoError(f.t, err)
+	request.Header.Set("Content-Type", "application/json")
 	response, err := (&transport.Dialer{Credentials: credentials, Cluster: clientContext.Cluster}).NewHTTPClient().Do(request)
 	require.NoError(f.t, err)
 	defer response.Body.Close()

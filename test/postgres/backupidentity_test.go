@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -127,6 +128,9 @@ func TestPostgresBackupsFollowTheArchiveAndLackNoDatabase(t *testing.T) {
 	directory, err := filepath.Rel(f.getPath("archive"), filepath.Dir(f.listBackupFiles(id, "backup.json")[0]))
 	require.NoError(t, err)
 	f.expectCommandFailure("\n  "+directory+"\n", move...)
+	change := fmt.Sprintf(`{"kind": "set_policy", "key": "archive_url", "value": %q}`, move[3])
+	response := f.sendRequest(http.MethodPost, f.cluster.GetStatus().Configuration.Witnesses[0].Name, "/v1/changes", change)
+	require.Equal(t, "whether it is refused: "+response, strings.Contains(response, "copy the backups"), true)
 	require.NoError(t, os.Mkdir(f.getPath("moved"), 0o750))
 	copying := exec.CommandContext(t.Context(), "cp", "-a", "--parents", directory, f.getPath("moved"))
 	copying.Dir = f.getPath("archive")
@@ -145,7 +149,7 @@ func TestPostgresBackupsOfThePreviousReleaseRestore(t *testing.T) {
 	url := f.startArchiving()
 	runPrevious := func(arguments ...string) string {
 		t.Helper()
-		arguments = append([]string{"--context", f.cluster.GetContextPath(), "postgres", "backup", "--json"}, arguments...)
+		arguments = append([]string{"--context", f.cluster.GetContextPath(), "postgres", "backup"}, append(arguments, "--json")...)
 		result := clustertest.RunExecutable(t, previous, f.directory, arguments...)
 		require.Equal(t, fmt.Sprint("the status of ", result), result.Status, 0)
 		return result.Stdout

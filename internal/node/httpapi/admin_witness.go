@@ -142,9 +142,21 @@ func (a *witnessAdminAPI) bindChange(
 		return nil, wire.NewError(wire.CodeMalformed, "a deletion, and a change with a request_id or if_epoch, need the query parameter log_id, "+
 			"so that no retry reaches a later log of that name; the log %q has log_id=%d", selector.name, log)
 	}
+	if isDatabaseMove(configuration, &change.Change) && request.Header.Get(admin.BackupsCopiedHeader) != "true" {
+		return nil, newRefusalError(&topology.RefusalError{Reason: "the nodes copy no backup to a new archive_url; use `epochlog policy set` " +
+			"of this release, which checks the stores, or copy the backups and send the header " + admin.BackupsCopiedHeader + ": true"})
+	}
 	change.Log = log
 	setLogIDHeader(writer, log)
 	return client, nil
+}
+
+// isDatabaseMove reports whether change would separate the later WAL of a database from its backups, without the permission to lose them.
+func isDatabaseMove(current *topology.View, change *topology.Change) bool {
+	var next topology.ArchivePolicy
+	return change.Kind == topology.KindSetPolicy && change.Key == "archive_url" && !change.AllowHistoryLoss &&
+		current != nil && current.HasDatabase() && current.Archive.ID != "" &&
+		next.SetValue(change.Key, change.Value) == nil && next.URL != "" && next.URL != current.Policy.Archive.URL
 }
 
 // setActor takes the author of change from the connection.

@@ -272,6 +272,9 @@ func newRequest(ctx context.Context, target string, body any) (*http.Request, er
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(encoded))
 	if err == nil {
 		request.Header.Set("Content-Type", "application/json")
+		if change, isChange := body.(ChangeRequest); isChange && change.Key == "archive_url" { // `policy set` has compared the stores.
+			request.Header.Set(BackupsCopiedHeader, "true")
+		}
 	}
 	return request, err
 }

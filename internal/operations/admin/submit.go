@@ -32,6 +32,10 @@ var (
 	ErrUnknown = errors.New("outcome unknown")
 )
 
+// BackupsCopiedHeader says that the store of a new archive_url has the database's backups, which no witness can check.
+// It is a header, since 0.4.0 refuses an unknown field or parameter.
+const BackupsCopiedHeader = "Epochlog-Backups-Copied"
+
 // ChangeRequest is the body of a POST to PathChanges.
 type ChangeRequest struct {
 	topology.Change
