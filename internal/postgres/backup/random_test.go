@@ -331,7 +331,7 @@ func runScenario(t *testing.T, seed uint64) map[string]int {
 	for _, listed := range []operation{
 		{"commit", 2, s.commit}, {"backup", 4, s.takeBackup}, {"timeline", 3, s.changeTimeline}, {"start-over", 1, keepWindow(s.startOver)},
 		{"key", 1, s.rotateKey}, {"move", 1, keepWindow(s.moveArchive)}, {"cluster", 1, keepWindow(s.restoreCluster)},
-		{"damage", 2, s.damageBackup}, {"lost WAL", 2, s.withLostWAL}, {"lost key", 1, s.withLostKey},
+		{"damage", 2, s.damageBackup}, {"lost WAL", 3, keepWindow(s.withLostWAL)}, {"lost key", 1, keepWindow(s.withLostKey)},
 		{"delete", 3, keepWindow(s.deleteBackup)}, {"expire", 3, keepWindow(s.runExpiry)},
 	} {
 		operations = append(operations, slices.Repeat([]operation{listed}, listed.weight)...)
