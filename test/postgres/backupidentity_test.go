@@ -38,7 +38,7 @@ func TestPostgresRestoreStaysOnOneSideOfAStartOver(t *testing.T) {
 	primary, receiver := f.startPrimary()
 	beforeSnapshot := f.createBackup("--dsn", primary.dsn)
 	primary.takeBackup("plain")
-	primary.execute("INSERT INTO commits VALUES (1)", walPadding, "SELECT txid_current()")
+	primary.execute("INSERT INTO commits VALUES (1)", walPadding, "COMMENT ON TABLE commits IS 'padded'")
 	primary.stop(syscall.SIGINT)
 	receiver.stop(syscall.SIGTERM)
 	f.copyDirectory("primary", "snapshot")
@@ -51,7 +51,7 @@ func TestPostgresRestoreStaysOnOneSideOfAStartOver(t *testing.T) {
 				backupID = f.createBackup("--dsn", primary.dsn)
 			}
 		}
-		primary.execute("SELECT pg_create_restore_point('nightly')", walPadding, "SELECT txid_current()")
+		primary.execute("SELECT pg_create_restore_point('nightly')", walPadding, "COMMENT ON TABLE commits IS 'padded'")
 		f.awaitArchived()
 		receiver.stop(syscall.SIGTERM)
 		primary.stop(syscall.SIGQUIT)
