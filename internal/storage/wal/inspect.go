@@ -77,12 +77,12 @@ func OpenInspection(fileSystem vfs.FS, directory string) (*Inspection, error) {
 	}
 	n := &Inspection{Logs: []ids.LogID{ids.DefaultLog}, fs: fileSystem, root: directory, directory: directory}
 	n.readJournal = sync.OnceValues(func() (journalImage, error) { return readJournal(fileSystem, n.directory) })
-	parent := filepath.Dir(filepath.Clean(directory))
-	switch id, isLog := parseLogName(filepath.Base(directory), logDirectoryFormat); {
+	id, parent, isLog := locateLogDirectory(fileSystem, directory)
+	switch {
 	case slices.Contains(names, logDirectoryName):
 		n.directory = filepath.Join(directory, logDirectoryName)
 		err = n.findOtherLogs()
-	case isLog && filepath.Base(parent) == logDirectoryName: // The end of its log is in the journal, beside it.
+	case isLog: // The end of its log is in the journal, beside it.
 		n.Logs, n.directory, n.root = []ids.LogID{id}, parent, filepath.Dir(parent)
 		names, err = fileSystem.List(n.root)
 	default:
@@ -99,6 +99,21 @@ func OpenInspection(fileSystem vfs.FS, directory string) (*Inspection, error) {
 		n.lock = lock
 	}
 	return n, nil
+}
+
+// locateLogDirectory recognizes the directory of a named log by its path, which may be relative or a symbolic link.
+func locateLogDirectory(fileSystem vfs.FS, directory string) (id ids.LogID, parent string, isLog bool) {
+	paths := []string{filepath.Clean(directory)}
+	if absolute, err := filepath.Abs(directory); err == nil && fileSystem == vfs.OS {
+		resolved, _ := filepath.EvalSymlinks(absolute) // An empty result matches no log.
+		paths = append(paths, absolute, resolved)
+	}
+	for _, path := range paths {
+		if id, isLog = parseLogName(filepath.Base(path), logDirectoryFormat); isLog && filepath.Base(filepath.Dir(path)) == logDirectoryName {
+			return id, filepath.Dir(path), true
+		}
+	}
+	return 0, "", false
 }
 
 // findOtherLogs leaves out those whose creation or deletion was interrupted, as recovery does.
