@@ -50,6 +50,7 @@ func (c *Core) answerProbe(now time.Time, from wire.Endpoint, probe *wire.Probe)
 	if probe.CanCommit {
 		c.witnesses.RecordContact(now, from.Name)
 	}
+	c.reviewStalledJob(now)
 	unfitCount := min(len(c.unfitLogs), wire.MaxUnfitLogs)
 	reply := &wire.ProbeReply{
 		Nonce: probe.Nonce, Boot: c.options.Replica.Boot, IsDraining: c.drainStatus != nil,
@@ -63,6 +64,8 @@ func (c *Core) answerProbe(now time.Time, from wire.Endpoint, probe *wire.Probe)
 			reply.Reports = append(reply.Reports, s.replica.Node.GetLogReport(now))
 		case s.failure != nil:
 			reply.Reports = append(reply.Reports, wire.LogReport{Log: log})
+		case s.isStalled && c.isAppointedUnopened(s): // An empty report would say that this opening has ended.
+			reply.Reports = append(reply.Reports, wire.LogReport{Log: log, Report: topology.Report{Process: s.record.Primary()}})
 		}
 	}
 	c.savedOffsets.FillReply(probe, reply)

@@ -50,6 +50,8 @@ type slot struct {
 	retryAt    time.Time
 	retryDelay time.Duration
 	isQueued   bool
+	// isStalled is true from when a hung disk delays the opening of the log's primary, until that ends.
+	isStalled bool
 	readState
 	sentProposals
 }
@@ -60,6 +62,7 @@ type lifecycleState struct {
 	// queue holds the slots that wait for a job, and failed those whose failure is set.
 	queue, failed []*slot
 	hasJob        bool
+	jobProgress   jobProgress
 	isHalted      bool
 }
 
@@ -134,7 +137,7 @@ func (c *Core) startJob() {
 
 // HandleJob reports that job was executed.
 func (c *Core) HandleJob(now time.Time, job *Job) {
-	c.hasJob = false
+	c.hasJob, c.jobProgress = false, jobProgress{}
 	for _, s := range job.closings {
 		if s.phase = phaseClosed; s.removal != nil || s.failure == nil { // A removal has arrived, or was canceled.
 			c.enqueueSlot(s)
@@ -147,7 +150,7 @@ func (c *Core) HandleJob(now time.Time, job *Job) {
 }
 
 func (c *Core) finishOpening(now time.Time, s *slot, stored StoredLog) {
-	s.phase = phaseClosed
+	s.phase, s.isStalled = phaseClosed, false
 	announced := s.record
 	if record := stored.Identity.Configuration; record != nil && announced == nil {
 		c.setRecord(s, record)

@@ -136,6 +136,23 @@ func TestFirstPrimaryThatWasReportedAsStoppedNeverLeads(t *testing.T) {
 	require.Equal(t, "whether it leads", f.getReplica(testLog).Node.GetLocation().IsPrimary, false)
 }
 
+func TestFirstPrimaryThatAHungDiskKeepsFromOpeningIsReportedAsUnhealthy(t *testing.T) {
+	f := newFixture(t)
+	record := f.newRecord(testLog)
+	f.holdsJobs = true
+	f.pushRecords(record)
+	require.Equal(t, "unfit logs at first", len(f.probe().UnfitLogs), 0)
+	f.now = f.now.Add(2 * f.view.FailureTimeout)
+	reply := f.probe(testLog)
+	require.Equal(t, "unfit logs", reply.UnfitLogs, []ids.LogID{testLog})
+	require.Equal(t, "its report", reply.FindReport(testLog).Report, topology.Report{Process: record.Primary()})
+	f.holdsJobs = false
+	f.releaseHeld()
+	f.confirmRecords(record)
+	require.Equal(t, "unfit logs once it is open", len(f.probe().UnfitLogs), 0)
+	require.Equal(t, "whether it leads", f.getReplica(testLog).Node.GetLocation().IsPrimary, true)
+}
+
 func TestLogThatFailsToOpenIsReportedAndCanBeRemoved(t *testing.T) {
 	f := newFixture(t)
 	f.createLog()
