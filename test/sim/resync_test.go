@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -210,6 +211,32 @@ func TestAppointeeStartsNoTermBelowTheEndThatItReported(t *testing.T) {
 		c.runFor(5 * time.Second)
 		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
 		applyToEach(others, (*host).startProcess)
+		c.waitForWrites()
+	})
+}
+
+func TestAppointeeLeadsAfterAReturningPrimaryHasTruncatedItsUnsavedTail(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		others := []*host{c.sync2, c.n4, c.n5, c.n6}
+		heal := c.partitionHosts([]*host{c.n1, c.sync1}, slices.Concat(others, c.witnesses))
+		c.runFor(5 * time.Second)
+		c.waitForWrites()
+		c.n1.cutPower()
+		applyToEach(others, (*host).pauseProcess)
+		heal()
+		c.runFor(5 * time.Second)
+		appointee := c.sync1.getNode()
+		end := appointee.log.GetState().End
+		appointee.requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskDiscard: 5 * time.Second}
+		submitted := c.submitChange(c.waitForWitnessLeader(c.witnesses...), topology.Change{Kind: topology.KindAllowDataLoss})
+		c.runFor(400 * time.Millisecond) // It has reported, and the round still waits for the others.
+		heal = c.partitionHosts(append(others, c.sync1), c.witnesses)
+		c.waitFor("the override is committed", func() bool { return submitted.isCommitted })
+		applyToEach(others, (*host).resumeProcess)
+		c.waitFor("it truncates its tail", func() bool { return appointee.getStatus().Report.End.Offset < end.Offset })
+		heal()
+		c.waitFor("it leads or exits", func() bool { return appointee.isPrimary || appointee.hasEnded })
+		c.require(appointee.isPrimary, "the appointee has exited")
 		c.waitForWrites()
 	})
 }

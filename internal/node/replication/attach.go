@@ -102,7 +102,10 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 		f.discardLog(node.log.FindSegmentStart(damageStart), "damaged")
 	case common != state.End:
 		node.logger.Info("truncating an unsaved tail", "from_offset", common.Offset, "to_offset", state.End.Offset)
-		f.startDiscard(common, "")
+		unsavedEnd := max(f.unsavedEnd, state.End.Offset)
+		if f.startDiscard(common, ""); f.discardedFrom == common {
+			f.unsavedEnd = unsavedEnd
+		}
 	case state.End.Position < attach.SkipLimit && node.member.State != topology.StateNeedsResync && node.log.GetFreeBytes() > 0: // Detached log is released only after a flush.
 		node.logger.Info("detaching log that is too old to continue", "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 		f.withdrawLog()
@@ -167,7 +170,7 @@ func (f *follower) startDiscard(from ids.Point, quarantineLabel string) {
 // queueDiscard runs discard, which ends the log at from and returns any quarantine's directory.
 func (f *follower) queueDiscard(from ids.Point, discard func(*wal.Log) (directory string, err error)) {
 	node := f.node
-	f.isDiscarding, f.discardedFrom = true, from
+	f.isDiscarding, f.discardedFrom, f.unsavedEnd = true, from, 0
 	node.saved, node.replay = findEarliestPoint(node.saved, from), replayState{}
 	node.maintenance.observedSaved = ids.Point{} // Other log may come to end at the same point.
 	var directory string
@@ -223,6 +226,17 @@ func (f *follower) finishDiscard(now time.Time, intactEnd *ids.Point, err error)
 	if pending.link != nil {
 		node.HandleMessage(now, pending.link, pending.attach)
 	}
+}
+
+// isShorterThanAppointed reports whether the log lacks records with which an override chose it. An unsaved tail that a returning
+// primary has had it truncate since its report does not count, unless the configuration has released log up to there.
+func (n *Node) isShorterThanAppointed() bool {
+	configuration, end := n.GetConfiguration(), n.log.GetState().End.Offset
+	if configuration.ForcedEnd.Position > 0 || end >= configuration.ForcedEnd.Offset {
+		return false
+	}
+	return n.follower.unsavedEnd < configuration.ForcedEnd.Offset ||
+		end < max(configuration.TrimOffset, configuration.ConsumerFloor, configuration.Archive.StartOffset)
 }
 
 // haltShortAppointee follows a reattachment that has cut the log which the witnesses chose. Another node may have the rest.

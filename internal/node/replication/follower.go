@@ -38,7 +38,9 @@ type follower struct {
 	// pending is the latest Attach, which waits for that, or for the witnesses to confirm the node.
 	isDiscarding  bool
 	discardedFrom ids.Point
-	pending       pendingAttach
+	// unsavedEnd ends the tail that the latest discards have removed, if a primary's log has shown all of it to be unsaved. Otherwise it is 0.
+	unsavedEnd ids.Offset
+	pending    pendingAttach
 	// discardRetryTime is when an appointee repeats a discard that lacked space, or zero.
 	discardRetryTime time.Time
 	// stalledTerm is the last term whose start, with this process as the appointee, has waited for such a retry.

@@ -109,7 +109,7 @@ func (n *Node) assumeRole(now time.Time) {
 		n.follower.discardLog(configuration.ForcedEnd, "damaged")
 	case n.log.GetState().End.Position == 0 && len(n.log.ListDetached()) > 0:
 		n.follower.reattachLog()
-	case configuration.ForcedEnd.Position == 0 && n.log.GetState().End.Offset < configuration.ForcedEnd.Offset:
+	case n.isShorterThanAppointed():
 		n.haltShortAppointee(now, configuration.ForcedEnd.Offset) // A scan or a reattachment has ended since its report.
 	default:
 		n.startTerm(now, wasAwaited)
