@@ -44,3 +44,11 @@ Only the last was built.
 
 `TestRandomFaultsWithLaggingSites` has the check "justification". Without the delay, at least 10 of its 30 seeds fail; without the override's fallback, 2.
 The first scenarios passed without the fix: with the default credit, the simulator queues the whole backlog in the socket, so the limits arrived after the log.
+
+A sweep of 1,500 such seeds, 1,000 with consumers and 500 with writer fences found:
+
+| Seeds | Cause |
+|---|---|
+| WithConsumers 8100118, LaggingSites 8100888 | An error of this design. A release was pending under a short window; the window grew, and a trim that the standby lacked then allowed the same release. A longer window now drops the pending one. |
+| LaggingSites 8101054 | [The appointee measured its windows from the lost end](bugs/bug-windows-are-measured-from-a-lost-end.md). |
+| LaggingSites 8100445, 8100782, 8101128 | The check. A consumer was reset in the new log and then at the deposed primary, of which the new one can know nothing. The check forgets such a consumer. |

@@ -127,7 +127,10 @@ func (c *consumer) checkResumption(request *replication.ConsumerRequest, result 
 		c.known = nil
 		return
 	}
-	switch {
+	switch saved := t.consumers[c.name]; {
+	case t != known.timeline && saved.Term >= t.forcedTerm && saved.ID != known.id:
+		c.known = nil // It was reset after the override, and then once more at the deposed primary, of which this one knows nothing.
+		return
 	case known.tip != nil && !t.contains(known.tip):
 		s.fail(checkConsumers, "consumer %s resumes at offset %d, although an override gave up log that was saved at its last commit", c.name, next)
 	case result.Consumer.ID != known.id || next < known.acknowledged || next > known.requested:

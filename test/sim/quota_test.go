@@ -234,3 +234,24 @@ func TestTrimInsideASegmentOfAnEarlierSizeEndsMaxBytes(t *testing.T) {
 		c.setPolicy("max_bytes", "0")
 	})
 }
+
+func TestPrimaryThatStillCopiesItsHistoryCountsAllOfIt(t *testing.T) {
+	runScenario(t, func(p *parameters) { keepHistory(p); p.policy.MaxBytes = 256 << 10 }, func(c *scenario) {
+		created := c.createStoppedConsumer()
+		c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
+		c.waitForMaxBytes()
+		heldBytes := c.resumeConsumer().Consumer.HeldBytes
+		added := c.startStandby("n7", 0)
+		added.bytesPerSecond = 8 << 10
+		c.waitFor("n7 is active", func() bool { return isActive(c.findMember(added)) })
+		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover, Name: added.Name})
+		c.waitFor("n7 leads", func() bool { return c.getPrimaryHost() == added })
+		c.waitForMaxBytes()
+		resumed := c.resumeConsumer().Consumer
+		c.require(added.getNode().first > 128<<10, "n7 has copied most of its history")
+		c.require(resumed.HeldBytes > heldBytes*3/4, "the hold from offset %d has %d bytes, expected about %d", created.NextOffset, resumed.HeldBytes, heldBytes)
+		added.bytesPerSecond = 0
+		c.setPolicy("max_bytes", "0")
+		c.deleteConsumer()
+	})
+}

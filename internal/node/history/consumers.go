@@ -65,8 +65,18 @@ func (p *Planner) observeConsumerFloor(c *Cluster) {
 }
 
 // MeasureConsumerHold returns the saved log from the segment of offset on, or 0 if the policy's window keeps that segment.
-// policyStart is the result of FindPolicyStart.
-func (k *Keeper) MeasureConsumerHold(r *Replica, policyStart ids.Position, offset ids.Offset) int64 {
+// policyStart is the result of Keeper.FindPolicyStart. The size of log that the primary has yet to copy is an estimate.
+func (p *Planner) MeasureConsumerHold(r *Replica, policyStart ids.Position, offset ids.Offset) int64 {
+	k := p.keeper
+	if first := k.log.GetState().First; offset < first.Offset {
+		if stored, isFound := p.plan.Available.Subtract(ids.NewSuffix(first)).FindOffset(offset); isFound {
+			start := stored.EstimatePosition(offset)
+			if offset >= r.Configuration.TrimOffset && start >= k.locatePolicyWindow(r) {
+				return 0
+			}
+			return measureDistance(start, r.Saved.Position)
+		}
+	}
 	if offset >= k.log.FindSegmentStart(policyStart).Offset {
 		return 0
 	}

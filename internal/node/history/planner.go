@@ -71,6 +71,8 @@ type Planner struct {
 	initialFirst ids.Point
 	// FollowsSwitchover is true if the term began by a switchover. Set it before the first Update.
 	FollowsSwitchover bool
+	// untrimmedStart is the result of findUntrimmedStart for plan.
+	untrimmedStart ids.Position
 	// configuration is that of plan, or nil.
 	configuration *topology.Configuration
 	// destroyed is that of wire.Ledger.
@@ -126,7 +128,7 @@ type offer struct {
 func NewPlanner(now time.Time, keeper *Keeper, markerEnd ids.Position, reportTimeout time.Duration) *Planner {
 	p := &Planner{keeper: keeper, markerEnd: markerEnd, startedAt: now, reportDeadline: now.Add(reportTimeout), plan: &retention.Plan{}}
 	p.initialFirst, p.freeingUntil = keeper.log.GetState().First, map[ids.MemberID]time.Time{}
-	if keeper.ledger != nil {
+	if p.untrimmedStart = ids.UnboundedPoint.Position; keeper.ledger != nil {
 		p.destroyed = keeper.ledger.Destroyed
 	}
 	return p
@@ -243,6 +245,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	}
 	p.updateDeletion(c, ledger)
 	p.updateFreeingNodes(c.Now)
+	p.untrimmedStart = p.findUntrimmedStart(c)
 	return p.makeOrders(c, own)
 }
 

@@ -22,6 +22,7 @@ type Progress struct {
 type pendingRelease struct {
 	limit, requiredEnd ids.Position
 	offsets            topology.ReleaseOffsets
+	epoch              ids.Epoch
 }
 
 type releaseState struct {
@@ -42,9 +43,10 @@ func (k *Keeper) HasPendingRelease() bool { return k.releases.pending != nil }
 // delayRelease returns the part of limit that the local log justifies now.
 func (k *Keeper) delayRelease(r *Replica, limit ids.Position) (justified ids.Position) {
 	state, end := &k.releases, min(k.log.GetState().Durable.Position, r.Saved.Position)
-	latest := pendingRelease{limit, r.Progress.RequiredEnd, r.Configuration.GetReleaseOffsets()}
+	latest := pendingRelease{limit, r.Progress.RequiredEnd, r.Configuration.GetReleaseOffsets(), r.getEpoch()}
 	for _, release := range []*pendingRelease{state.pending, &latest} {
-		if release == nil || release.requiredEnd == ids.UnboundedPoint.Position {
+		// A longer window may have replaced the one that justified a pending release, even if a later trim releases the same log.
+		if release == nil || release.requiredEnd == ids.UnboundedPoint.Position || release.epoch < r.Member.LengthenedEpoch {
 			continue
 		}
 		if state.pending = release; end < release.requiredEnd {

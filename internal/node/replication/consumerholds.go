@@ -66,7 +66,7 @@ func (d *consumerDescriber) describe(consumer *record.Consumer) wire.ConsumerSta
 	status := wire.ConsumerStatus{
 		Name: consumer.Name, ID: consumer.ID, Owner: consumer.Owner, State: consumers.GetState(consumer, configuration),
 		NextOffset: next, LagRecords: uint64(d.replica.Saved.Offset - min(d.replica.Saved.Offset, next)),
-		HeldBytes: d.primary.node.keeper.MeasureConsumerHold(&d.replica, d.policyStart, consumers.GetHold(consumer, configuration)),
+		HeldBytes: d.primary.planner.MeasureConsumerHold(&d.replica, d.policyStart, consumers.GetHold(consumer, configuration)),
 	}
 	if next > 0 {
 		cursor := wire.Cursor{Offset: next - 1, Term: d.primary.findTerm(next - 1), Cluster: configuration.Cluster}
@@ -113,6 +113,6 @@ func (p *primary) summarizeConsumers(now time.Time) *wire.ConsumerSummary {
 	for _, consumer := range slowest {
 		summary.Slowest = append(summary.Slowest, describer.describe(consumer))
 	}
-	summary.HeldBytes = p.node.keeper.MeasureConsumerHold(&describer.replica, describer.policyStart, p.findConsumerHold())
+	summary.HeldBytes = p.planner.MeasureConsumerHold(&describer.replica, describer.policyStart, p.findConsumerHold())
 	return summary
 }

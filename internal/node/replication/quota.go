@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/logkind"
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -86,13 +85,12 @@ func (p *primary) checkMaxBytes(now time.Time) *wire.Error {
 	}
 	replica := node.describeReplica(now)
 	replica.Saved = p.sequencer.end
-	start := node.keeper.FindPolicyStart(&replica)
+	start := p.planner.FindPolicyStart(&replica)
 	windowBytes := measureDistance(start, p.sequencer.end.Position) + int64(len(p.sequencer.open)-record.HeaderSize)
 	// A segment from before segment_bytes was lowered can exceed limit by itself. Its trimmed part is estimated from the number of records.
 	if oldest, isFinished := node.log.FindSegment(start); isFinished && measureDistance(start, oldest.End.Position) > limit/2 {
-		if trim := replica.Configuration.TrimOffset; oldest.First.Offset < trim && trim < oldest.End.Offset {
-			share := float64(trim-oldest.First.Offset) / float64(oldest.End.Offset-oldest.First.Offset)
-			windowBytes -= measureDistance(start, oldest.First.Position+ids.Position(share*float64(oldest.End.Position-oldest.First.Position)))
+		if trim := replica.Configuration.TrimOffset; oldest.ContainsOffset(trim) {
+			windowBytes -= measureDistance(start, oldest.EstimatePosition(trim))
 		}
 	}
 	// No trim could release the last segment, which a large checkpoint or an earlier segment_bytes may have made larger than limit.

@@ -16,6 +16,12 @@ func (r Range) ContainsOffset(offset Offset) bool {
 	return r.First.Offset <= offset && offset < r.End.Offset
 }
 
+// EstimatePosition returns the position of offset, which r must contain, if all records have one size.
+func (r Range) EstimatePosition(offset Offset) Position {
+	share := float64(offset-r.First.Offset) / float64(r.End.Offset-r.First.Offset)
+	return r.First.Position + Position(share*float64(r.End.Position-r.First.Position))
+}
+
 // RaiseTo returns the best lower bound that p and bound give together.
 func (p Point) RaiseTo(bound Point) Point {
 	return Point{Position: max(p.Position, bound.Position), Offset: max(p.Offset, bound.Offset)}
