@@ -311,12 +311,15 @@ func (s *logSimulation) releaseArchiveHold() {
 	}
 }
 
-// recordUnnamedRelease permits the loss of the unarchived log before a release whose ranges do not reach its offset.
+// reasonUnknownEnd marks a release whose plan told the operator that the archive's end is unknown.
+const reasonUnknownEnd = "the archive's end is unknown"
+
+// recordUnnamedRelease permits the loss of the unarchived log before a release that was planned without knowing the archive's end.
 func (s *logSimulation) recordUnnamedRelease(previous *topology.View, change topology.Change) {
-	isRelease := change.Kind == topology.KindSkipArchive || change.Kind == topology.KindDropArchiveHold
-	if !isRelease || change.Lost.GetEnd().Offset >= change.Offset {
+	if change.Reason != reasonUnknownEnd && (change.Kind != topology.KindDropArchiveHold || previous.Epoch != s.ledger.unknownEndEpoch) {
 		return
 	}
+	s.count("hold of the archive ended without a known end")
 	end := s.getNewestTimeline().getTip().getEnd()
 	if next := s.findRecords(ids.NewSuffix(ids.Point{Offset: change.Offset})); next != nil {
 		end = next.Start
@@ -327,9 +330,13 @@ func (s *logSimulation) recordUnnamedRelease(previous *topology.View, change top
 
 // makeArchiveRelease returns the change of `archive release`.
 func makeArchiveRelease(status *wire.ArchiveStatus) topology.Change {
-	return topology.Change{
+	change := topology.Change{
 		Kind: topology.KindSkipArchive, Offset: status.Release.Offset, Lost: status.Release.Ranges, ReleaseBasis: new(status.ReleaseBasis),
 	}
+	if status.IsEndUnknown {
+		change.Reason = reasonUnknownEnd
+	}
+	return change
 }
 
 // findUnfinishedArchiveWork requires that a reader without a cluster gets the saved log, to its last record.

@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 // checkDroppedCopy runs when a holder has given up dropped by a decision that it took in epoch decidedIn. No
 // window may lose its last copy, unless its member had lost its hold or a fault had taken the member's own copy.
-func (s *logSimulation) checkDroppedCopy(holder string, dropped ids.RangeSet, decidedIn ids.Epoch) {
+// A holder that is short of space need not wait for that member's verification.
+func (s *logSimulation) checkDroppedCopy(holder string, isShortOfSpace bool, dropped ids.RangeSet, decidedIn ids.Epoch) {
 	newest := s.getNewest()
 	gone := s.selectGone(dropped, newest)
 	if len(gone) == 0 {
@@ -28,10 +30,12 @@ func (s *logSimulation) checkDroppedCopy(holder string, dropped ids.RangeSet, de
 		if last := s.findRecords(covered.Subtract(destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
 			s.fail(checkCopies, "%s gave up the last copy of %+v, which a window of %s covers", holder, last.Start, h)
 		}
-		s.checkEmptiedWindow(holder, gone, h, decidedIn)
-		s.checkFlippedWindow(holder, covered, h, decidedIn)
-		if findMemberAt(newest, h).History != nil && s.hasLostHoldSince(h, decidedIn) {
-			s.ledger.causes.excused = s.ledger.causes.excused.Union(gone)
+		if !isShortOfSpace {
+			s.checkEmptiedWindow(holder, gone, h, decidedIn)
+			s.checkFlippedWindow(holder, covered, h, decidedIn)
+		}
+		if member := findMemberAt(newest, h); member.History != nil && s.hasLostHoldSince(h, decidedIn) {
+			s.excuseOwnWindow(gone, newest, member)
 		}
 		s.recordLoss(covered, s.getConfiguration(decidedIn))
 	}
@@ -46,7 +50,7 @@ func (s *logSimulation) checkDroppedCopy(holder string, dropped ids.RangeSet, de
 // its disk before that change. Only a lack of space, or the end of its hold, may.
 func (s *logSimulation) checkEmptiedWindow(holder string, gone ids.RangeSet, h *host, decidedIn ids.Epoch) {
 	r := s.getReplica(h)
-	if r.lostDataIn == 0 || decidedIn <= r.lostDataIn || s.hasSmallDisk || s.hasLostHoldSince(h, r.lostDataIn) {
+	if r.lostDataIn == 0 || decidedIn <= r.lostDataIn || s.hasLostHoldSince(h, r.lostDataIn) {
 		return
 	}
 	emptied := gone.Intersect(s.ledger.causes.getUnrepaired(r)).Subtract(r.flippedSegments) // Its report need not show a flipped bit.
@@ -60,7 +64,7 @@ func (s *logSimulation) checkEmptiedWindow(holder string, gone ids.RangeSet, h *
 // the part of that window whose last intact copy holder has released. The read need not see a bit that flips after the policy's window.
 func (s *logSimulation) checkFlippedWindow(holder string, gone ids.RangeSet, h *host, decidedIn ids.Epoch) {
 	r, member := s.getReplica(h), findMemberAt(s.getNewest(), h)
-	if member.History == nil || member.Retiring || s.hasSmallDisk || s.hasLostHoldSince(h, decidedIn) || !r.isReachableSince(s.now-minReachableAge) {
+	if member.History == nil || member.Retiring || s.hasLostHoldSince(h, decidedIn) || !r.isReachableSince(s.now-minReachableAge) {
 		return
 	}
 	for _, flip := range s.getDisk(h).flips {
@@ -71,9 +75,14 @@ func (s *logSimulation) checkFlippedWindow(holder string, gone ids.RangeSet, h *
 	}
 }
 
-// selectFollowed leaves out the log from before the newest override.
+// selectFollowed leaves out the log that the newest override may have given up.
 func (s *logSimulation) selectFollowed(set ids.RangeSet) ids.RangeSet {
-	return set.Intersect(ids.NewSuffix(s.ledger.floor))
+	return set.Subtract(s.ledger.unfollowed)
+}
+
+func (s *logSimulation) isFollowed(position ids.Position) bool {
+	_, isUnfollowed := s.ledger.unfollowed.Find(position)
+	return !isUnfollowed
 }
 
 func (s *logSimulation) hasLostHoldSince(h *host, since ids.Epoch) bool {
@@ -107,7 +116,7 @@ func (n *nodeShell) observeCopy(mayBeDamage bool) {
 		s.recordDestruction(n.host, dropped)
 	case s.findMember(n.host) != nil:
 		s.ledger.causes.recordRelease(n.replica, dropped)
-		s.checkDroppedCopy(string(n.boot), dropped, max(1, n.getEpoch()))
+		s.checkDroppedCopy(string(n.boot), n.replica.wasShortOfSpace, dropped, max(1, n.getEpoch()))
 	}
 }
 
@@ -139,7 +148,7 @@ func (s *logSimulation) checkExpiry(n *nodeShell, expired ids.RangeSet, decidedI
 	if last := s.findRecords(s.selectFollowed(covered)); last != nil {
 		s.fail(checkArchive, "%s expired %+v, which a window covers", n.boot, last.Start)
 	}
-	s.checkDroppedCopy("the archive", expired, decidedIn)
+	s.checkDroppedCopy("the archive", false, expired, decidedIn)
 }
 
 // checkDepartures runs when change is committed, before next is the newest configuration.
@@ -199,8 +208,11 @@ func (s *logSimulation) checkLastCopies(holder string, had ids.RangeSet, next *t
 		s.count("last copy was given up on request")
 	}
 	s.ledger.gone = s.ledger.gone.Union(gone)
-	if isLossAllowed || slices.ContainsFunc(next.Members, hasLostOwnWindow) {
+	if isLossAllowed {
 		s.ledger.causes.excused = s.ledger.causes.excused.Union(gone)
+	}
+	for _, member := range selectElements(next.Members, hasLostOwnWindow) {
+		s.excuseOwnWindow(gone, next, &member)
 	}
 	s.ledger.isLossAllowed = s.ledger.isLossAllowed || isLossAllowed && len(gone) > 0
 	return gone
@@ -208,6 +220,21 @@ func (s *logSimulation) checkLastCopies(holder string, had ids.RangeSet, next *t
 
 func hasLostOwnWindow(member topology.Member) bool {
 	return member.State == topology.StateNeedsResync && member.History != nil
+}
+
+// excuseOwnWindow permits the loss of the segments of gone that the own window of member reaches. It has lost its hold.
+func (s *logSimulation) excuseOwnWindow(gone ids.RangeSet, configuration *topology.View, member *topology.Member) {
+	own := listClaims(configuration, member)[1]
+	if own.window.Age > 0 { // A node that has restarted underestimates ages, without a bound.
+		own.window = topology.HistoryWindow{UntilTrim: true}
+	}
+	first := s.findRecords(s.selectCovered(ids.NewSuffix(ids.Point{}), own))
+	for first != nil && first.parent != nil && first.Kind != record.KindCheckpoint {
+		first = first.parent
+	}
+	if first != nil {
+		s.ledger.causes.excused = s.ledger.causes.excused.Union(gone.Intersect(ids.NewSuffix(first.Start)))
+	}
 }
 
 // checkCopyCount requires that a reachable member leaves the policy's window and the consumers' hold with sync_standbys + 1

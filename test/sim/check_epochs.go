@@ -140,12 +140,12 @@ func (s *logSimulation) recordEpoch(applied *topology.View, entry topology.Histo
 // recordOverride starts a timeline, unless the override has no cause to lose
 // anything: trust_disks is safe while the disks are in fact trustworthy.
 func (s *logSimulation) recordOverride(change topology.Change) {
-	if !change.Kind.IsOverride() || change.Kind == topology.KindTrustDisks && (!s.hasLostDisk || change.Reason == reasonUnsavedDamage) {
+	if !change.Kind.IsOverride() || change.Kind == topology.KindTrustDisks && !s.hasLostDisk || change.Reason == reasonIntactDisk {
 		return
 	}
 	s.hasLostDisk, s.lastSavedCall = true, nil
 	s.startTimeline(s.getNewest().Term)
-	s.ledger = ledger{floor: ids.UnboundedPoint}
+	s.ledger = ledger{unfollowed: ids.NewSuffix(ids.Point{})}
 	for _, h := range s.listHosts(kindNode) {
 		s.getDisk(h).hasRegressed, s.getReplica(h).destroyed = true, nil
 		if len(s.getDisk(h).flips) == 0 {

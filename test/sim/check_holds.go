@@ -116,7 +116,7 @@ func (s *logSimulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool 
 func (s *logSimulation) checkDroppedHold(previous *topology.View, change topology.Change) {
 	member := previous.FindMemberByName(change.Name)
 	isLimited := previous.Policy.MaxHoldBytes > 0 && strings.Contains(change.Reason, "max_hold_bytes")
-	isFilling := s.hasSmallDisk && strings.Contains(change.Reason, "fill")
+	isFilling := s.wasAnyNodeShortOfSpace() && strings.Contains(change.Reason, "fill")
 	if s.isProtected(member) && !isLimited && !isFilling {
 		s.fail(checkHolds, "%s needs a resync with an intact disk: %s", member.Name, change.Reason)
 	}
@@ -129,7 +129,7 @@ func (s *logSimulation) checkDroppedHold(previous *topology.View, change topolog
 // member with an intact disk may do it only if the members lack later log, the archive has the next, or writes have stopped.
 func (n *nodeShell) checkSkippedLog(previous *batch) {
 	s, t, member := n.sim, n.sim.getNewestTimeline(), n.sim.findMember(n.host)
-	if member == nil || !s.isProtectedSince(member.ID, n.configuration.Epoch) || n.wasJoiningBeforeDiscard || !t.contains(previous) || previous.End().Position < s.ledger.floor.Position {
+	if member == nil || !s.isProtectedSince(member.ID, n.configuration.Epoch) || n.wasJoiningBeforeDiscard || !t.contains(previous) || !s.isFollowed(previous.End().Position) {
 		return
 	}
 	held := ids.NewRangeSet(ids.Range{First: previous.End(), End: t.getTip().End()})

@@ -102,6 +102,7 @@ func (n *nodeShell) checkState() {
 	}
 	previous := n.tip
 	n.observeLog(state)
+	n.observeFreeSpace()
 	if view.Saved != n.saved.getEnd() || !n.tip.hasPrefix(n.saved) {
 		if view.Saved.Position < n.saved.getEnd().Position && n.tip.hasPrefix(n.saved) {
 			n.retractedSaved, n.savedSamples = n.saved, nil
@@ -201,6 +202,7 @@ func (n *nodeShell) recordSealedBatches(end ids.Position) {
 		if author := s.getConfiguration(ids.Epoch(sealed.Term)).Primary(); s.findOpening(author) != n {
 			s.fail(checkSavedLog, "%s sealed a batch of term %d, whose primary is %+v", n.boot, sealed.Term, author)
 		}
+		s.writeRate.addBytes(s.now, len(sealed.Bytes))
 		added := &batch{Batch: sealed, parent: n.tip, sealedAt: s.now}
 		if n.tip != nil {
 			added.depth = n.tip.depth + 1

@@ -36,18 +36,24 @@ func (s *simulation) mayDestroyData(faultTarget *host) bool {
 	return !slices.ContainsFunc(faultTarget.listReplicas(), func(r *replica) bool { return !r.sim.mayDestroyReplica(faultTarget) })
 }
 
+// mayFlipBit is mayDestroyData for a bit of this log. With sync_standbys 0, any node may become the whole commit set before it finds that damage.
+func (s *logSimulation) mayFlipBit(faultTarget *host) bool {
+	return s.isDeleted() || !s.mayHaveSingleCopy && s.mayDestroyReplica(faultTarget)
+}
+
 // mayDestroyReplica is mayDestroyData for this log alone.
 func (s *logSimulation) mayDestroyReplica(faultTarget *host) bool {
 	if s.isDeleted() {
 		return true
 	}
-	if s.mayHaveSingleCopy {
-		return false // Any node may yet be the whole commit set.
-	}
 	if len(s.timelines) > 1 && s.getNewestTimeline().getTip() == nil {
 		return false // No disk is known to hold the appointee's log.
 	}
 	for _, commitSet := range append([][]topology.Process{s.getNewest().CommitSet}, s.proposals...) {
+		isTarget := func(entry topology.Process) bool { return s.getMemberHost(entry.Member) == faultTarget }
+		if s.mayHaveSingleCopy && slices.ContainsFunc(commitSet, isTarget) {
+			return false // Any member of it may yet be the whole commit set.
+		}
 		if !slices.ContainsFunc(commitSet, func(entry topology.Process) bool {
 			other := s.getMemberHost(entry.Member)
 			return other != faultTarget && s.isDiskIntact(other)

@@ -338,7 +338,7 @@ func (s *logSimulation) injectBitFlip() {
 	path := drawElement(s.random, paths...)
 	usedBytes := faultTarget.disk.measureUsedBytes(path)
 	if isWitness := faultTarget.kind == kindWitness; usedBytes == 0 || isWitness && !s.mayDestroyWitnessData(faultTarget) ||
-		!isWitness && !s.mayDestroyReplica(faultTarget) {
+		!isWitness && !s.mayFlipBit(faultTarget) {
 		return
 	}
 	if faultTarget.kind == kindWitness {

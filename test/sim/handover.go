@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -76,17 +77,29 @@ func (s *logSimulation) cancelDrains() {
 	if s.now < s.faultsEndAt+10*time.Second || slices.ContainsFunc(s.logs, lacksWrites) {
 		return
 	}
-	isNeeded := slices.ContainsFunc(s.logs, (*logSimulation).hasPendingMove)
+	isNeeded := slices.ContainsFunc(s.logs, (*logSimulation).needsDrainedNode)
 	for _, member := range s.getNewest().Members {
 		if target := s.drawRunningWitness(); isNeeded && target != nil && s.hostsByAddress[member.Address].isRunningAs(member.DrainedBoot) {
+			s.count("move needed a drained node")
 			s.submitChange(target, topology.Change{Kind: topology.KindDrainNode, Name: member.Name, Value: topology.CancelDrain})
 		}
 	}
 }
 
-func (s *logSimulation) hasPendingMove() bool {
+// needsDrainedNode reports whether a pending move may need a replica on a drained node, or a drained member in the commit set.
+func (s *logSimulation) needsDrainedNode() bool {
+	newest := s.getNewest()
 	isRetiring := func(member topology.Member) bool { return member.Retiring }
-	return !s.isDeleted() && (slices.ContainsFunc(s.getNewest().Members, isRetiring) || s.findMisplacement() != "")
+	if s.isDeleted() || !slices.ContainsFunc(newest.Members, isRetiring) && s.findMisplacement() == "" {
+		return false
+	}
+	sites, candidateCount := map[string]bool{}, 0
+	for _, member := range newest.Members {
+		if member.CanEnterCommitSet() && !s.hostsByAddress[member.Address].isRunningAs(member.DrainedBoot) {
+			sites[member.Site], candidateCount = true, candidateCount+1
+		}
+	}
+	return s.id != ids.DefaultLog || candidateCount <= newest.Policy.SyncStandbys || len(sites) < newest.Policy.GetSyncSites()
 }
 
 func (s *logSimulation) drainRandomNode() {

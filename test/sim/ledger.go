@@ -18,8 +18,8 @@ import (
 
 // ledger is what the checks remember of log that lost its last copy.
 type ledger struct {
-	// floor ends the log that the newest override inherited. The ledger does not follow losses before it.
-	floor ids.Point
+	// unfollowed is the log from before the newest override that its appointee lacked. Until that has saved a batch, it is all log.
+	unfollowed ids.RangeSet
 	// gone is the log that has lost its last known copy, until a member has brought it back and reported it.
 	gone ids.RangeSet
 	// lost holds, for each current window, the part of gone that it covered then. A new window is owed only the log that exists when it is set.
@@ -30,6 +30,8 @@ type ledger struct {
 	inherited []inheritedClaim
 	// causes says which log may be recorded as lost.
 	causes lossCauses
+	// unknownEndEpoch is the last in which a primary proposed to drop the archive's hold without knowing where the archive ends.
+	unknownEndEpoch ids.Epoch
 	// unnamed is the unarchived log whose hold a release has ended without knowing where the archive ends.
 	unnamed ids.RangeSet
 	// isLossAllowed is set when a holder leaves with a last copy, by --allow-history-loss.

@@ -27,6 +27,7 @@ type logSimulation struct {
 	takeovers             []*takeover
 	lastSavedCall         *call
 	ledger                ledger
+	writeRate             peakRateMeter
 	// areConsumerHoldsVerified is set after the faults, and makes the consumers delete themselves.
 	areConsumerHoldsVerified bool
 

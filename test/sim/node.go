@@ -147,6 +147,8 @@ func (n *nodeShell) handleReady() {
 		if change.Kind == topology.KindSetCommitSet {
 			n.sim.recordProposal(&change)
 			n.proposalEpoch = change.IfEpoch
+		} else if change.Kind == topology.KindDropArchiveHold && n.getStatus().Primary.Archive.IsEndUnknown {
+			n.sim.ledger.unknownEndEpoch = change.IfEpoch
 		}
 	}
 	for _, result := range ready.Results {

@@ -216,26 +216,28 @@ func (s *logSimulation) abandonEpochs(target *host) {
 		return
 	}
 	if status := s.getWitnessStatus(target); status.Halted && strings.HasSuffix(status.Command, "--allow-data-loss") {
-		s.defaultLog.submitChange(target, topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: s.getCluster().Epoch})
+		s.count("destroyed node needed allow_data_loss")
+		s.defaultLog.submitChange(target, topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: s.getCluster().Epoch, Reason: reasonIntactDisk})
 	}
 }
 
 // waitingForLongerLog is part of the witnesses' reason for a wait beside a damaged log.
 const waitingForLongerLog = "is beyond every intact log"
 
-// reasonUnsavedDamage marks a trust_disks that must lose nothing, whatever the other disks have lost.
-const reasonUnsavedDamage = "an intact disk has every saved record"
+// reasonIntactDisk marks an override that must lose nothing, whatever the other disks have lost.
+const reasonIntactDisk = "an intact disk has every saved record"
+
+func (s *logSimulation) hasCommitSetMember(predicate func(*host) bool) bool {
+	return slices.ContainsFunc(s.getNewest().CommitSet, func(entry topology.Process) bool { return predicate(s.getMemberHost(entry.Member)) })
+}
 
 // confirmUnsavedDamage ends the wait beside a damaged log that is longer than an intact one with every saved record.
 func (s *logSimulation) confirmUnsavedDamage(isDamaged func(*host) bool) {
 	newest := s.getNewest()
-	hasMember := func(predicate func(*host) bool) bool {
-		return slices.ContainsFunc(newest.CommitSet, func(entry topology.Process) bool { return predicate(s.getMemberHost(entry.Member)) })
-	}
 	for _, h := range s.listHosts(kindWitness) {
-		if w := h.getWitness(); w != nil && strings.Contains(s.getWitnessStatus(h).WaitingFor, waitingForLongerLog) && hasMember(isDamaged) && hasMember(s.isDiskIntact) {
+		if w := h.getWitness(); w != nil && strings.Contains(s.getWitnessStatus(h).WaitingFor, waitingForLongerLog) && s.hasCommitSetMember(isDamaged) && s.hasCommitSetMember(s.isDiskIntact) {
 			s.count("damaged log needed trust_disks")
-			s.submitChange(h, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch, Reason: reasonUnsavedDamage})
+			s.submitChange(h, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch, Reason: reasonIntactDisk})
 		}
 	}
 }
@@ -255,7 +257,12 @@ func (s *logSimulation) replaceMembers(target *host) {
 			s.submitChange(target, topology.Change{Kind: topology.KindRemoveStandby, Name: member.Name, AllowHistoryLoss: true})
 		}
 		if isDestroyed && newest.IsInCommitSet(member.ID) && strings.HasSuffix(s.getWitnessStatus(target).Command, "--trust-disks") {
-			s.submitChange(target, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch})
+			change := topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch}
+			if s.hasCommitSetMember(s.isDiskIntact) {
+				s.count("destroyed member needed trust_disks")
+				change.Reason = reasonIntactDisk
+			}
+			s.submitChange(target, change)
 		}
 	}
 	if s.id != ids.DefaultLog { // The witnesses add replicas, if the cluster has the nodes.

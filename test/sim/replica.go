@@ -37,6 +37,8 @@ type replica struct {
 	admittedAt time.Duration
 	// disturbedAt is the last time at which a fault may have kept it from answering.
 	disturbedAt time.Duration
+	// wasShortOfSpace is true once its disk has come close to filling.
+	wasShortOfSpace bool
 	// removalRequestedAt and mayLoseHistory describe the latest request to remove it.
 	removalRequestedAt moment
 	mayLoseHistory     bool

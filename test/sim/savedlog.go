@@ -139,8 +139,8 @@ func (s *logSimulation) recordSaved(claimant *nodeShell, tip *batch) {
 		s.recordSavedConsumers(t, b)
 	}
 	if t == s.getNewestTimeline() {
-		if s.ledger.floor == ids.UnboundedPoint {
-			s.ledger.floor = tip.End()
+		if s.ledger.unfollowed.GetEnd() == ids.UnboundedPoint {
+			s.ledger.unfollowed = ids.NewRangeSet(ids.Range{End: tip.End()}).Subtract(s.getCopy(s.getPrimaryHost()))
 		}
 		s.checkDurability(claimant, tip)
 		s.checkSavedSites(claimant, tip)

@@ -70,7 +70,7 @@ func (s *logSimulation) flipJournalBit() {
 	owners := selectElements(faultTarget.listReplicas(), func(r *replica) bool {
 		return slices.ContainsFunc(entries, func(entry journalEntry) bool { return entry.log == r.sim.id })
 	})
-	if slices.ContainsFunc(owners, func(r *replica) bool { return !r.sim.mayDestroyReplica(faultTarget) }) {
+	if slices.ContainsFunc(owners, func(r *replica) bool { return !r.sim.mayFlipBit(faultTarget) }) {
 		return
 	}
 	s.count("bit of the journal was flipped")
