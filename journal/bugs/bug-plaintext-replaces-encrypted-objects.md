@@ -16,9 +16,11 @@ It needs cluster version 2. An upgraded log gets its end at the finalization, so
 | A time instead of an offset | The forger chooses the times in an object and its name. |
 | A marker in the store, for readers without the cluster | Whoever can replace an object can delete the marker, and the archive then looks like one of 0.4.0. |
 
-**Open.** A reader without the cluster has no trusted copy of the offset. A store whose encrypted objects were all replaced equals an archive from before the key, so only the operator can rule that out.
-A partial replacement could be detected, if each encrypted segment's index had the offset. A backup's descriptor is not authenticated either.
+A reader without the cluster gets the offset from the index of the last encrypted segment that authenticates, so stripping it takes the removal of every segment since. The first version had left those readers unprotected.
+Such a reader cannot tell a forged tail from the end of `archive_key`, and to ignore the tail would lose it silently. So it fails, unless its settings have `accept_unencrypted`.
 
-**Cost.** One epoch for each log with a key.
+**What remains.** A store without any such segment equals an archive from before the key, which must stay readable. A backup's descriptor is not authenticated.
 
-**Tests.** `archive.TestUnencryptedSegmentAfterThePlaintextEndIsIgnored`, `postgres.TestPostgresEncryptedBackupRestoresOnlyWithItsKey`, which also has the mark of what is open.
+**Cost.** One epoch for each log with a key. A reader with keys reads one more index, or lists the log if its last segment is not encrypted. 0.4.0 refuses the segments of a finalized cluster with a key.
+
+**Tests.** `archive.TestUnencryptedSegmentAfterThePlaintextEndIsIgnored`, `archive.TestReaderWithoutTheClusterRefusesPlaintextAfterTheKey`, `postgres.TestPostgresEncryptedBackupRestoresOnlyWithItsKey`.

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/clustertest"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
@@ -45,22 +43,13 @@ func TestPostgresEncryptedBackupRestoresOnlyWithItsKey(t *testing.T) {
 	f.awaitArchived()
 	replaceWithPlaintext(t, f, url, settingsPath, listParts(replaced+"/*.dare"))
 	f.expectCommandFailure("it is not encrypted", "postgres", "backup", "verify", replaced, settingsFlag)
-	knownbug.ExpectFailure(t, "A restore without the cluster accepts unencrypted objects", "passed",
-		expectRefusal(f.cluster.Run("", "postgres", "backup", "verify", replaced, "--archive", url, settingsFlag)))
-	f.awaitArchived()
+	f.expectCommandFailure("it is not encrypted", "postgres", "backup", "verify", replaced, "--archive", url, settingsFlag)
 	f.cluster.MustRun("", "postgres", "backup", "delete", replaced, "--yes", settingsFlag)
 	require.Equal(t, "count of the deleted backup's objects", len(listParts(replaced+"/*")), 0)
 	require.Equal(t, "whether the other has parts", len(listParts(kept+"/*."+id+".dare")) > 0, true)
 
 	f.cluster.Must(f.cluster.Kill("main", "east"))
 	f.restoreFromArchive(kept, "restored", "--log", "orders", "--archive", url, "--allow-stale", settingsFlag).expectOnlyCommits("0,1")
-}
-
-func expectRefusal(result clustertest.Result) error {
-	if result.Status == 0 {
-		return errors.New("the verification passed")
-	}
-	return nil
 }
 
 // replaceWithPlaintext stands for someone who writes to the store without the key, and has a copy of the database's files.

@@ -70,6 +70,7 @@ var Gates = [...]Definition{
 	}},
 	GatePlaintextEnd: {Since: 2, Additions: []string{
 		"protocol/topology.Archive.plaintext_end", "protocol/topology.Change.plaintext_end", "protocol/topology.KindEndPlaintext",
+		"storage/archive.encryptedIndexVersion",
 	}},
 
 	GateRehearsalAck:           {Since: rehearsalVersion},

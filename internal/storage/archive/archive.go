@@ -35,6 +35,8 @@ const (
 	documentFormatVersion = 2
 	// segmentFormatVersion covers the object of a segment, and settingsFormatVersion the settings file.
 	segmentFormatVersion, settingsFormatVersion = 1, 1
+	// encryptedIndexVersion is that of an index which starts with the end of the log's plaintext. An earlier build refuses it.
+	encryptedIndexVersion = 2
 
 	// maxDocumentBytes holds the history of 200,000 terms.
 	maxDocumentBytes = 16 << 20
@@ -53,8 +55,9 @@ type Archive struct {
 	isProposed bool
 	// fingerprint is that of the store in which the identity was last confirmed.
 	fingerprint string
-	// plaintextEnd is that of topology.Archive. A reader without the cluster has none.
-	plaintextEnd atomic.Pointer[ids.Offset]
+	// plaintextEnd is that of topology.Archive. isPlaintextEndStored is true if it is from a segment's index.
+	plaintextEnd         atomic.Pointer[ids.Offset]
+	isPlaintextEndStored bool
 
 	mutex sync.Mutex
 	// indexes holds the segments that were read last.

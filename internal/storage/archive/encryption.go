@@ -11,7 +11,6 @@ import (
 
 	"github.com/minio/sio"
 
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -39,20 +38,6 @@ func ParseEncryptedKey(key string) (plainKey string, id topology.ArchiveKeyID) {
 		}
 	}
 	return key, ""
-}
-
-// SetPlaintextEnd makes the readers of a ignore every unencrypted segment that ends after end, unless that is nil.
-func (a *Archive) SetPlaintextEnd(end *ids.Offset) { a.plaintextEnd.Store(end) }
-
-// AdmitsPlaintext reports whether an unencrypted object with the record at offset can be the cluster's own.
-func (l *Log) AdmitsPlaintext(offset ids.Offset) bool {
-	end := l.archive.plaintextEnd.Load()
-	return end == nil || offset < *end
-}
-
-// isForged reports whether segment lacks the encryption that the cluster has given all log with its last record.
-func (l *Log) isForged(segment *Segment) bool {
-	return segment.KeyID == "" && segment.End.Offset > 0 && !l.AdmitsPlaintext(segment.End.Offset-1)
 }
 
 // encryptingStore encrypts the objects whose keys are from FormatEncryptedKey. Its offsets and sizes are those of the plaintext.

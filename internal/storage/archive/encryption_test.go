@@ -163,3 +163,43 @@ func TestUnencryptedSegmentAfterThePlaintextEndIsIgnored(t *testing.T) {
 	f.archive.SetPlaintextEnd(nil)
 	require.Equal(t, "the segments without archive_key", f.listSegments(), segments)
 }
+
+func TestReaderWithoutTheClusterRefusesPlaintextAfterTheKey(t *testing.T) {
+	store := newEncryptionFixture(t).installKey(t)
+	f, uploader := newFixture(t, store.Store), NewUploader(nil)
+	readRanges := func() error {
+		snapshot, err := ReadSnapshot(t.Context(), store.Store, Selector{})
+		if err == nil {
+			_, _, err = snapshot.ListRanges(t.Context())
+		}
+		return err
+	}
+	upload := func(id topology.ArchiveKeyID, end *ids.Offset) {
+		f.task.KeyID = id
+		f.archive.SetPlaintextEnd(end)
+		f.appendSegments(2, 3, 100)
+		f.upload(uploader)
+	}
+	upload("", nil)
+	upload(store.id, nil) // As 0.4.0 stores them.
+	upload("", nil)
+	require.NoError(t, readRanges())
+	upload(store.id, new(f.log.GetState().End.Offset))
+	require.NoError(t, readRanges())
+	f.requireRead(f.getArchivedLog(), 0, f.log.GetState().End.Offset)
+
+	// Neither an encrypted segment in its place, nor one after it that fails authentication, hides the forgery.
+	segments := f.listSegments()
+	replacedPath, lastPath := filepath.Join(store.root, segments[6].Key), filepath.Join(store.root, segments[7].Key)
+	forgedPath, _ := ParseEncryptedKey(replacedPath)
+	require.NoError(t, os.WriteFile(forgedPath, []byte("forged"), 0o600))
+	require.ErrorContains(t, readRanges(), "is not encrypted")
+	require.NoError(t, os.Remove(forgedPath))
+	upload("", nil)
+	require.NoError(t, os.WriteFile(lastPath, generateBytes(2000), 0o600))
+	require.ErrorContains(t, readRanges(), "accept_unencrypted = true")
+
+	settings := []byte("version = 1\nkey_files = ['a.key']\naccept_unencrypted = true\n")
+	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(store.keyPath), "archive.toml"), settings, 0o600))
+	require.NoError(t, readRanges())
+}

@@ -55,7 +55,10 @@ func (l *Log) listObjects(ctx context.Context, cluster ids.ClusterID, minEnd ids
 			if err == nil {
 				segment, err = ParseSegment(directory, entry)
 			}
-			if !errors.Is(err, errForeignKey) && !l.isForged(&segment) && (!yield(segment, err) || err != nil) {
+			if err == nil {
+				err = l.checkEncryption(&segment)
+			}
+			if !errors.Is(err, errForeignKey) && (!yield(segment, err) || err != nil) {
 				return
 			}
 		}

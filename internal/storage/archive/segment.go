@@ -23,8 +23,9 @@ const (
 	// maxCopyNumber bounds how often a segment is stored again beside unreadable objects.
 	maxCopyNumber = 0xff
 	// indexInterval is the least distance between indexed batches.
-	indexInterval   = 256 << 10
-	indexEntryBytes = 24
+	indexInterval     = 256 << 10
+	indexEntryBytes   = 24
+	plaintextEndBytes = 8
 	// maxSegmentBytes is above the highest segment_bytes plus a batch and a checkpoint.
 	maxSegmentBytes  = 2 << 30
 	cachedIndexCount = 64
@@ -118,7 +119,11 @@ func ParseSegment(logDirectory string, entry Entry) (Segment, error) {
 }
 
 func (s *Segment) getMaxIndexBytes() int64 {
-	return envelope.HeaderSize + indexEntryBytes*(s.GetBytes()/indexInterval+1)
+	maxBytes := envelope.HeaderSize + indexEntryBytes*(s.GetBytes()/indexInterval+1)
+	if s.KeyID != "" {
+		maxBytes += plaintextEndBytes
+	}
+	return maxBytes
 }
 
 // indexEntry is the start and the time of a batch.
@@ -132,6 +137,8 @@ type indexEntry struct {
 type segmentIndex struct {
 	Segment
 	entries []indexEntry
+	// plaintextEnd is the uploader's Archive.SetPlaintextEnd. Only an encrypted segment stores it.
+	plaintextEnd *ids.Offset
 }
 
 func (x *segmentIndex) add(header record.Header) {
@@ -147,17 +154,21 @@ func (x *segmentIndex) selectServed(segment *Segment) *segmentIndex {
 		return x
 	}
 	next := slices.IndexFunc(x.entries, func(entry indexEntry) bool { return entry.Position > first.Position })
-	return &segmentIndex{*segment, slices.Concat([]indexEntry{{first, x.entries[next-1].unixNano}}, x.entries[next:])}
+	return &segmentIndex{Segment: *segment, entries: slices.Concat([]indexEntry{{first, x.entries[next-1].unixNano}}, x.entries[next:])}
 }
 
 func (x *segmentIndex) encode() []byte {
 	var body []byte
+	version := uint32(segmentFormatVersion)
+	if x.KeyID != "" && x.plaintextEnd != nil {
+		body, version = binary.LittleEndian.AppendUint64(body, uint64(*x.plaintextEnd)), encryptedIndexVersion
+	}
 	for _, entry := range x.entries {
 		for _, field := range []uint64{uint64(entry.Position), uint64(entry.Offset), uint64(entry.unixNano)} {
 			body = binary.LittleEndian.AppendUint64(body, field)
 		}
 	}
-	return envelope.Append(nil, segmentFormatVersion, body)
+	return envelope.Append(nil, version, body)
 }
 
 // diagnoseRead is Store.Read, except that an object is damaged if the store twice refuses or ignores a read of it, and then serves the identity.
@@ -192,11 +203,14 @@ func (a *Archive) readIndex(ctx context.Context, segment Segment) (*segmentIndex
 	if err != nil {
 		return nil, err
 	}
-	body, err := envelope.Parse(buffer[:byteCount], segmentFormatVersion)
+	body, err := envelope.Parse(buffer[:byteCount], encryptedIndexVersion)
 	if err != nil {
 		return nil, describeEnvelopeError(segment.Key, err)
 	}
 	x, input := &segmentIndex{Segment: segment}, record.NewDecoder(body)
+	if envelope.GetVersion(buffer) == encryptedIndexVersion {
+		x.plaintextEnd = new(ids.Offset(input.ReadUint64()))
+	}
 	for len(input.GetRemainder()) > 0 {
 		x.entries = append(x.entries, indexEntry{input.ReadPoint(), int64(input.ReadUint64())})
 	}

@@ -26,6 +26,8 @@ type Settings struct {
 	SessionToken    string `toml:"session_token"`
 	// KeyFiles has the paths of the encryption keys, for any kind of store. A relative one starts at the file's directory.
 	KeyFiles []string `toml:"key_files"`
+	// AcceptsUnencrypted lets a reader without the cluster use the log that was stored after archive_key was unset.
+	AcceptsUnencrypted bool `toml:"accept_unencrypted"`
 }
 
 // ReadSettings returns empty ones if there is no file at path.
@@ -38,7 +40,7 @@ func ReadSettings(path string) (settings Settings, err error) {
 	}
 	if err := settings.parse(content); err != nil {
 		return Settings{}, fmt.Errorf("%s is invalid: %w; expected version = %d, the strings endpoint, region, access_key_id, secret_access_key "+
-			"and session_token, and the list key_files", path, err, settingsFormatVersion)
+			"and session_token, the list key_files, and the boolean accept_unencrypted", path, err, settingsFormatVersion)
 	}
 	return settings, nil
 }

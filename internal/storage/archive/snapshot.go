@@ -90,10 +90,14 @@ func (s *Snapshot) checkHasSegment() error {
 
 // readLogSnapshot finds the ends of one log, and needs only its segments. The result may have none.
 func readLogSnapshot(ctx context.Context, store Store, entry CatalogEntry) (*Snapshot, error) {
-	return readAuthenticSnapshot(ctx, store, entry, nil)
+	s, err := readAuthenticSnapshot(ctx, store, entry, nil)
+	if err == nil && s.HasSegment() {
+		err = s.loadPlaintextEnd(ctx)
+	}
+	return s, err
 }
 
-// readAuthenticSnapshot is readLogSnapshot with the argument of Archive.SetPlaintextEnd.
+// readAuthenticSnapshot is readLogSnapshot for a caller that knows the argument of Archive.SetPlaintextEnd.
 func readAuthenticSnapshot(ctx context.Context, store Store, entry CatalogEntry, plaintextEnd *ids.Offset) (*Snapshot, error) {
 	a, err := Open(ctx, store, entry.Cluster, entry.Log)
 	if isUnreadable(err) {

@@ -217,7 +217,7 @@ func (u *Uploader) sendSegment(ctx context.Context, l *Log, source Source, segme
 	segment.KeyID = keyID
 	segment.Key = segment.formatKey(l.getDirectory())
 	upload := l.archive.store.Create(ctx, segment.Key)
-	previous, err := (&segmentIndex{Segment: *segment}).copyBatches(source, stoppableWriter{upload, u})
+	previous, err := (&segmentIndex{Segment: *segment, plaintextEnd: l.archive.plaintextEnd.Load()}).copyBatches(source, stoppableWriter{upload, u})
 	if err != nil {
 		upload.Abort()
 		return nil, err
@@ -338,7 +338,7 @@ func (u *Uploader) copyInherited(ctx context.Context, l *Log, _ Source, task *Ta
 
 // copySegment never decrypts an object for good: without keyID, the copy has the original's key.
 func (u *Uploader) copySegment(ctx context.Context, l *Log, original *Segment, keyID topology.ArchiveKeyID) error {
-	x := &segmentIndex{Segment: *original}
+	x := &segmentIndex{Segment: *original, plaintextEnd: l.archive.plaintextEnd.Load()}
 	x.KeyID = cmp.Or(keyID, original.KeyID)
 	x.ReplacedEnd = ids.Point{} // CopyNumber stays, since it ranks the copy against longer objects with the same start.
 	x.Key = x.formatKey(l.getDirectory())
