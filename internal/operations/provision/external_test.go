@@ -29,6 +29,9 @@ func TestExternalRenewalReplacesTheKeyOfARevokedSerial(t *testing.T) {
 	bundle, err := issuer.AddClient(pki.RoleReader, "app", issuer.GetBundleDirectory("app"))
 	require.NoError(t, err)
 	issuer.authority, issuer.Revocations = nil, []topology.Revocation{{Serial: bundle.Serial}}
+	request, _, err := pki.CreateSigningRequest(issuer.context.Cluster, pki.Request{Role: pki.RoleReader, Name: "app", Supersedes: bundle.supersedes})
+	require.NoError(t, err)
+	require.NoError(t, writeFile(filepath.Join(bundle.Directory, tlsDirectoryName, signingRequestFileName), request))
 	var keys []string
 	for range 3 {
 		key, err := os.ReadFile(getTLSFiles(bundle.Directory).Key)
