@@ -48,13 +48,27 @@ type snapshot struct {
 	verifier    *verifier
 }
 
-// Load reads and checks credentials.
+// A renewal replaces the key and then the certificate, with a flush for each.
+const (
+	keyMismatchTimeout    = time.Second
+	keyMismatchRetryDelay = 50 * time.Millisecond
+)
+
+// keyMismatchError reports a key that is not that of the certificate.
+type keyMismatchError struct{ error }
+
+// Load reads and checks credentials. It waits for a renewal that has replaced only one of the files.
 func Load(files Files) (*Credentials, error) {
 	credentials := &Credentials{files: files, lastReload: time.Now()}
-	if err := credentials.reloadFiles(); err != nil {
-		return nil, err
+	for {
+		err := credentials.reloadFiles()
+		if err == nil {
+			return credentials, nil
+		} else if !errors.As(err, new(keyMismatchError)) || time.Since(credentials.lastReload) >= keyMismatchTimeout {
+			return nil, err
+		}
+		time.Sleep(keyMismatchRetryDelay)
 	}
-	return credentials, nil
 }
 
 // NewCredentials returns credentials that are held in memory and never change.
@@ -137,7 +151,7 @@ func parseBundle(bundle Bundle) (*snapshot, error) {
 	identity.NotAfter = FindExpiry(chain, roots)
 	parsed := &snapshot{bundle: bundle, identity: identity, roots: roots, verifier: newVerifier(roots)}
 	if parsed.certificate, err = tls.X509KeyPair(trimByteOrderMark(bundle.Certificate), trimByteOrderMark(bundle.Key)); err != nil {
-		return nil, err
+		return nil, keyMismatchError{err}
 	}
 	if err := parsed.verifier.verifyChain(chain, x509.ExtKeyUsageClientAuth); err != nil || !parsed.identity.Role.IsServer() {
 		return parsed, err
