@@ -246,10 +246,15 @@ func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error
 		}
 	}
 	members := slices.DeleteFunc(slices.Clone(current.Members), func(member wire.MemberLocation) bool { return !isInSite(member) })
-	if len(members) == 0 && !c.log.isDefault() {
-		return nil, fmt.Errorf("log %q has no replica in site %q", c.GetLogName(), options.Site)
-	} else if len(members) == 0 {
-		return nil, fmt.Errorf("the cluster has no node in site %q", options.Site)
+	if len(members) == 0 {
+		var sites []string
+		for _, member := range current.Members {
+			sites = append(sites, member.Site)
+		}
+		if sites = slices.Compact(slices.Sorted(slices.Values(sites))); c.log.isDefault() {
+			return nil, fmt.Errorf("the cluster has no node in site %q, only in %q", options.Site, sites)
+		}
+		return nil, fmt.Errorf("log %q has no replica in site %q, only in %q", c.GetLogName(), options.Site, sites)
 	}
 	if options.Site != "" || options.AnyNode {
 		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -65,7 +67,7 @@ Records that were saved after the archive's end are lost, and their offsets are 
 				findings = append(findings, admin.Finding{Message: directory + " is in memory, so a reboot erases the certificate " +
 					"authority and every data directory that stays in it; move it to a disk"})
 			}
-			report.Warnings = append(report.Warnings, cluster.Warnings...)
+			report.Warnings = slices.Concat(report.Warnings, cluster.Warnings, listShortWindows(&cluster.Genesis.Policy))
 			for _, finding := range findings {
 				report.Warnings = append(report.Warnings, finding.Message)
 			}
@@ -150,4 +152,16 @@ func quoteShellWord(word string) string {
 		return word
 	}
 	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
+
+// listShortWindows warns of a value such as "3m" that may have been meant as months.
+func listShortWindows(policy *topology.Policy) (warnings []string) {
+	windows := map[string]time.Duration{"archive_age": policy.Archive.Age, "recovery_window": policy.Archive.RecoveryWindow}
+	for _, key := range slices.Sorted(maps.Keys(windows)) {
+		if window := windows[key]; window > 0 && window <= 3*time.Hour && window%time.Minute == 0 {
+			warnings = append(warnings, fmt.Sprintf("%s is only %d minutes, after which the archive deletes; for months, write days, such as 90d",
+				key, window/time.Minute))
+		}
+	}
+	return warnings
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/postgres/backup"
 	"github.com/epochlog/epochlog/internal/postgres/basebackup"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/restore"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -137,8 +138,9 @@ func describeBackup(b *backup.Backup) backupReport {
 
 // backupList is the output of `backup list`.
 type backupList struct {
-	Backups []backupReport `json:"backups"`
-	Ranges  []backup.Range `json:"ranges"`
+	Backups  []backupReport `json:"backups"`
+	Ranges   []backup.Range `json:"ranges"`
+	hasNoWAL bool
 }
 
 func (l *backupList) writeText(command *cobra.Command, output io.Writer, isFromArchive bool) {
@@ -172,15 +174,21 @@ func (l *backupList) writeText(command *cobra.Command, output io.Writer, isFromA
 		logEnd = "the end of the archive"
 	}
 	for _, span := range l.Ranges {
-		end := fmt.Sprint("where its WAL ends, with --target-timeline ", span.Timeline) // The default is the latest.
+		end := "where its WAL ends"
 		if span.IsLogEnd {
 			end = logEnd
+		} else if !span.IsLatest {
+			end += fmt.Sprint(", with --target-timeline ", span.Timeline)
 		}
 		fmt.Fprintf(output, "Timeline %d can be restored from %s to %s, %s.\n",
 			span.Timeline, formatTargetTime(span.From), formatTargetTime(span.Until), end)
 	}
 	if !slices.ContainsFunc(l.Ranges, func(span backup.Range) bool { return span.IsLogEnd }) {
-		printHint(command, output, "WARNING: no backup can be restored to "+logEnd+". Run `epochlog postgres backup create`.")
+		advice := "Run `epochlog postgres backup create`."
+		if l.hasNoWAL {
+			advice = "This log holds no WAL; name the database's log with --log."
+		}
+		printHint(command, output, "WARNING: no backup can be restored to "+logEnd+". "+advice)
 	}
 }
 
@@ -211,12 +219,16 @@ its objects, and the log or its archive has the WAL that was saved for it. Only
 'verify' reads the objects' contents. With --archive, only archived WAL counts.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return source.runWithBackups(command, func(logClient *client.Client, _ *backup.Repository, backups []*backup.Backup) error {
+			return source.runWithBackups(command, func(logClient *client.Client, stored *backup.Repository, backups []*backup.Backup) error {
 				ranges, err := backup.ListRanges(command.Context(), backups)
 				if err != nil {
 					return err
 				}
 				list := backupList{Backups: []backupReport{}, Ranges: ranges}
+				if len(backups) == 0 {
+					_, err := stored.OpenWAL(command.Context())
+					list.hasNoWAL = errors.Is(err, logview.ErrEmptyLog) || errors.Is(err, walformat.ErrMismatch)
+				}
 				for _, b := range backups {
 					list.Backups = append(list.Backups, describeBackup(b))
 				}

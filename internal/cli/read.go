@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/cli/framing"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/units"
 )
@@ -71,8 +72,10 @@ Any other format has no such marks, and prints and commits exactly --count recor
 	flags.Func("after", "resume after the record with this `cursor`, as --json prints it", func(text string) error {
 		return options.After.UnmarshalText([]byte(text))
 	})
-	flags.Func("since", "start at the first record of this `time`: RFC 3339, or an age such as 90m", func(text string) (err error) {
-		options.Since, err = units.ParseTime(text, time.Now())
+	flags.Func("since", "start at the first record of this `time`, which needs a zone, or of an age such as 90m", func(text string) (err error) {
+		if options.Since, err = restore.ParseTargetFlag(text, time.Local); err != nil || options.Since.Unix() < 0 {
+			options.Since, err = units.ParseTime(text, time.Now())
+		}
 		return err
 	})
 	flags.Func("consumer", "resume the consumer with this `name`, and commit the printed records", func(name string) error {

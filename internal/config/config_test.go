@@ -153,6 +153,12 @@ func TestErrorsNameTheFileAndTheCause(t *testing.T) {
 		{loadTopology, editTopology("main-1", "../main-1"), `[[nodes]] entry 1: name "../main-1"`},
 		{loadTopology, editTopology(`site = "main"`, "site = \"main\"\nhistory = \"6M\""), `history "6M"`},
 		{loadTopology, topologyText + "[[links]]\nsites = [\"main\", \"eats\"]\n", `sites is ["main" "eats"]`},
+		{loadTopology, editTopology(`"7d"`, "\"7d\"\nHistory_Age = \"1d\""), `"History_Age" and "history_age" are the same key`},
+		{loadTopology, editTopology(`"7d"`, "\"7d\"\nrecovery_window = 35"), "expected text in double quotes"},
+		{loadTopology, editTopology(`"7d"`, "\"7d\"\nsync_sites = \"2\""), "expected a number without quotes"},
+		{loadTopology, editTopology(`"7d"`, "“7d”"), "has a curly quote"},
+		{loadTopology, editTopology(`"7d"`, "\"7d\"\narchive_url = \"s3://bucket/ehr/ \""), "has a space"},
+		{loadTopology, editTopology(`site = "main"`, "site = \"main\"\naddress = \"host:07400\""), "no zero before its port"},
 		{loadTopology, "", "found 0 [[nodes]]"},
 		{loadContext, `cluster = "C"`, "expected at least one [[nodes]] or [[witnesses]]"},
 	} {
@@ -191,4 +197,14 @@ func FuzzLoad(f *testing.F) {
 			requireEqual(t, nil, err, nil)
 		}
 	})
+}
+
+func TestPolicyWordsAndUnitsIgnoreTheirSpelling(t *testing.T) {
+	values := "\"48 hours\"\narchive_age = \"Forever\"\narchive_on_full = \"Gap\"\narchive_key = \"None\"\nrecovery_window = \"5w\""
+	loaded, err := LoadTopology(writeTestFile(t, strings.Replace(topologyText, `"7d"`, values, 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireEqual(t, loaded.Policy.Archive, nil, topology.ArchivePolicy{AllowsGap: true, RecoveryWindow: 35 * 24 * time.Hour})
+	requireEqual(t, loaded.Policy.History.Age, nil, 48*time.Hour)
 }

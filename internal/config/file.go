@@ -10,9 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -51,9 +53,52 @@ func decodeFile(path string, target any) error {
 	}
 	if invalid, found := errors.AsType[*toml.DecodeError](err); found {
 		line, column := invalid.Position()
-		return fmt.Errorf("%s:%d:%d: %s\n%s", path, line, column, strings.TrimPrefix(invalid.Error(), "toml: "), invalid.String())
+		message := describeDecodeError(invalid, content)
+		return fmt.Errorf("%s:%d:%d: %s\n%s", path, line, column, message,
+			strings.ReplaceAll(invalid.String(), strings.TrimPrefix(invalid.Error(), "toml: "), message))
 	}
-	return addPath(path, err)
+	var tables map[string]any
+	if err == nil {
+		err = toml.Unmarshal(content, &tables)
+	}
+	return addPath(path, cmp.Or(err, checkKeysDiffer(tables)))
+}
+
+// typeErrorPattern matches the decoder's message for a value of the wrong type, which names Go's types.
+var typeErrorPattern = regexp.MustCompile(`^cannot decode TOML (\w+) into .* of type \*?(\S+)$`)
+
+func describeDecodeError(invalid *toml.DecodeError, content []byte) string {
+	message := strings.TrimPrefix(invalid.Error(), "toml: ")
+	line, _ := invalid.Position()
+	expectedValues := map[string]string{
+		"string": "text in double quotes, with its unit if it is a duration", "int": "a number without quotes",
+		"bool": "true or false without quotes", "[]string": "a list of texts in brackets",
+	}
+	if match := typeErrorPattern.FindStringSubmatch(message); match != nil && expectedValues[match[2]] != "" {
+		return fmt.Sprintf("this value is of the type %s, expected %s", match[1], expectedValues[match[2]])
+	} else if lines := strings.Split(string(content), "\n"); line <= len(lines) && strings.ContainsAny(lines[line-1], "“”„‘’") {
+		return `this line has a curly quote, expected a straight one (")`
+	}
+	return message
+}
+
+// checkKeysDiffer refuses two keys that differ only in case, of which the decoder would take the last.
+func checkKeysDiffer(value any) (err error) {
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			err = cmp.Or(err, checkKeysDiffer(element))
+		}
+	case map[string]any:
+		spellings := map[string]string{}
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			if other, isRepeated := spellings[strings.ToLower(key)]; isRepeated {
+				return fmt.Errorf("%q and %q are the same key; remove one", other, key)
+			}
+			spellings[strings.ToLower(key)], err = key, cmp.Or(err, checkKeysDiffer(value[key]))
+		}
+	}
+	return err
 }
 
 func readFile(path string) ([]byte, error) {
@@ -159,7 +204,7 @@ type (
 )
 
 func (d *duration) UnmarshalText(text []byte) (err error) {
-	d.value, err = units.ParseDuration(string(text))
+	d.value, err = units.ParseDuration(units.AbbreviateDuration(string(text)))
 	return err
 }
 

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -133,7 +134,11 @@ func (f *topologyFile) buildTopology() (*Topology, error) {
 		if value == "" {
 			continue
 		}
-		if err := built.Policy.Archive.SetValue(key, value); err != nil {
+		value, err := topology.NormalizePolicyValue(key, value)
+		if err == nil {
+			err = built.Policy.Archive.SetValue(key, value)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s in [policy]: %w", key, err)
 		}
 	}
@@ -180,7 +185,7 @@ func (e *witnessEntry) buildNode() (Node, error) {
 		Name: e.Name, Site: e.Site, Address: e.Address, ListenAddress: e.ListenAddress, HealthAddress: e.HealthAddress,
 		CacheBytes: e.CacheBytes.value, ReserveBytes: e.ReserveBytes.value, MaxConnections: e.MaxConnections, Hosts: e.Hosts,
 		NeverPolls: e.isPollingOff(),
-	}, e.validate()
+	}, cmp.Or(e.validate(), topology.CheckPortSpelling(e.Address))
 }
 
 func (e *nodeEntry) buildNode() (Node, error) {

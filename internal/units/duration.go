@@ -17,7 +17,26 @@ var (
 	// ambiguousPattern matches a space inside a number, and a final "M", which could also mean
 	// months or mebibytes.
 	ambiguousPattern = regexp.MustCompile(`[\d.][\s\pZ]+[\d.]|M[\s\pZ]*$`)
+	// unitWordPattern matches a number and a unit that ParseDuration lacks.
+	unitWordPattern = regexp.MustCompile(
+		`(?i)(\d*\.?\d+) *(w|weeks?|hours?|hrs?|minutes?|mins?|seconds?|secs?|milliseconds?)\b`)
 )
+
+// AbbreviateDuration rewrites "48 hours", "5min" or "5w" for ParseDuration. That must not change, since every witness applies a change with it.
+func AbbreviateDuration(text string) string {
+	return unitWordPattern.ReplaceAllStringFunc(text, func(part string) string {
+		match := unitWordPattern.FindStringSubmatch(strings.ToLower(part))
+		switch number, unit := match[1], match[2]; {
+		case unit[0] == 'w':
+			weekCount, _ := strconv.ParseFloat(number, 64) // One out of range gives text that is refused.
+			return strconv.FormatFloat(7*weekCount, 'f', -1, 64) + "d"
+		case strings.HasPrefix(unit, "milli"):
+			return number + "ms"
+		default:
+			return number + unit[:1]
+		}
+	})
+}
 
 // ParseDuration parses a non-negative duration in the syntax of time.ParseDuration, extended with
 // spaces and a leading number of days: "250ms", "1h 30m", "7d".
@@ -50,7 +69,7 @@ func (d Duration) String() string {
 
 // Set implements pflag.Value.
 func (d *Duration) Set(text string) error {
-	duration, err := ParseDuration(text)
+	duration, err := ParseDuration(AbbreviateDuration(text))
 	if err == nil {
 		*d = Duration(duration)
 	}

@@ -11,7 +11,7 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	if parsed, err := time.Parse(time.RFC3339Nano, text); err == nil && parsed.Year() >= 1970 {
 		return parsed, nil
 	}
-	if age, err := ParseDuration(text); err == nil && age >= 0 && HasUnit(text) {
+	if age, err := ParseDuration(AbbreviateDuration(text)); err == nil && age >= 0 && HasUnit(text) {
 		return now.Add(-age), nil
 	}
 	return time.Time{}, fmt.Errorf("%.64q is neither an RFC 3339 time from 1970 on (2027-01-08T09:30:00Z) nor an age (90m)", text)

@@ -49,6 +49,18 @@ func TestParseDuration(t *testing.T) {
 	}
 }
 
+func TestDurationsOfOperatorsMayHaveWords(t *testing.T) {
+	for text, expected := range map[string]time.Duration{
+		"48 hours": 2 * Day, "5min": 5 * time.Minute, "5w": 35 * Day, "1.5 Weeks": 252 * time.Hour, "1 hr 30 mins": 90 * time.Minute,
+		"250 milliseconds": 250 * time.Millisecond, "3 months": 0, "6M": 0, "1 5 hours": 0,
+	} {
+		var actual Duration
+		if err := actual.Set(text); time.Duration(actual) != expected || (err != nil) != (expected == 0) {
+			t.Errorf("%q gives %v, %v; expected %v", text, actual, err, expected)
+		}
+	}
+}
+
 func FuzzTextRoundTrip(f *testing.F) {
 	for _, seed := range []string{"1.5 GiB", "1gb", "1025", "7d", "1d1ns", "0"} {
 		f.Add(seed)

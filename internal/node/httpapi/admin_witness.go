@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -76,6 +77,13 @@ func (a *witnessAdminAPI) handleChange(selector logSelector, writer http.Respons
 	}
 	if body.Kind != topology.KindAddStandby {
 		body.Member = topology.Member{}
+	}
+	inputErr := cmp.Or(topology.CheckPortSpelling(body.Member.Address), topology.CheckPortSpelling(body.Witness.Address))
+	if body.Kind == topology.KindSetPolicy {
+		body.Value, inputErr = topology.NormalizePolicyValue(body.Key, body.Value)
+	}
+	if inputErr != nil {
+		return writeChangeResult(writer, nil, inputErr)
 	}
 	if body.Kind.GetOrigin() != topology.OriginOperator {
 		return wire.NewError(wire.CodeMalformed, "kind %.64q is not a change that an operator may request", body.Kind)

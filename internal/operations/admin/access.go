@@ -154,7 +154,7 @@ func (p planner) describeGrants() {
 		case !hadGrant && lost == topology.AllRights:
 			p.addNote("this is the first grant of %s, which then no longer reaches `default`", name)
 		case !hadGrant && lost != 0:
-			p.addNote("%s has had no grant so far, and loses %s on `default`", name, lost)
+			p.addNote("%s has had no grant so far, and then has only %s on `default`", name, topology.AllRights&^lost)
 		}
 	}
 	if p.change.Kind == topology.KindRevokeAccess {

@@ -98,6 +98,8 @@ type Range struct {
 	EndLSN string    `json:"end_lsn"`
 	// IsLogEnd is true if a restore without a target has every commit of the log.
 	IsLogEnd bool `json:"is_log_end"`
+	// IsLatest is true for the timeline that a restore follows by default.
+	IsLatest bool `json:"-"`
 }
 
 // rangeEnd identifies a Range.
@@ -143,6 +145,7 @@ func (r *Reach) listRanges(ctx context.Context, firstTimelines map[rangeEnd]walf
 		key := rangeEnd{r.Generation, walformat.Position{Timeline: own.Timeline, LSN: end}}
 		if _, isListed := firstTimelines[key]; !isListed {
 			span := Range{Timeline: own.Timeline, From: r.earliest, EndLSN: end.String(), IsLogEnd: isWhole && key.Position == r.view.Last.GetEnd()}
+			span.IsLatest = own.Timeline == r.view.Last.Timeline
 			forks, forkErr := listForks(ctx, r.view, line, r.backupEnd, end)
 			span.Until, err = findLastTransactionEnd(ctx, r.view, line, end)
 			if err = errors.Join(forkErr, err); err != nil {

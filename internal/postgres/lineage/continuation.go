@@ -110,5 +110,6 @@ func CheckAbandonedWAL(ctx context.Context, a *logview.View, shared walformat.Po
 		}
 	}
 	return fmt.Errorf("%w: it ends at %s, but the server's WAL branches off at %s, and following it would LOSE the transactions that committed "+
-		"in between; to keep them, %s; only to discard them, as after point-in-time recovery, pass --allow-fork", walformat.ErrMismatch, a.Last.GetEnd(), shared, adviceToRestore)
+		"in between; to keep them, %s; only to discard them, as after point-in-time recovery, pass --allow-fork to "+
+		"`epochlog postgres receive`, and let that run until it streams", walformat.ErrMismatch, a.Last.GetEnd(), shared, adviceToRestore)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,8 @@ import (
 )
 
 const timestampLayout = "2006-01-02 15:04:05.999999-07"
+
+var majorVersionPattern = regexp.MustCompile(`^\d+`)
 
 // ErrNotRestored marks a failure of RecoverBackup that left nothing in its directories.
 var ErrNotRestored = errors.New("nothing was restored")
@@ -173,9 +176,14 @@ func (o *RecoveryOptions) prepareCopy(ctx context.Context, logClient *client.Cli
 			return fmt.Errorf("%s is named twice", root)
 		}
 	}
-	// A wrong context must not show only after a long copy.
+	// A wrong context, or a host without PostgreSQL, must not show only after a long copy.
 	if _, err := openDatabaseArchive(ctx, logClient, &o.Options); err != nil {
 		return err
+	}
+	if o.stored != nil && !o.IsStandby && (o.BinaryDirectory == "" || o.isDrill) {
+		if _, err := findBinaryDirectory(ctx, majorVersionPattern.FindString(o.stored.ServerVersion), o.BinaryDirectory); err != nil {
+			return err
+		}
 	}
 	for _, root := range roots {
 		if err := cmp.Or(os.MkdirAll(root, 0o700), os.Chmod(root, 0o700)); err != nil {

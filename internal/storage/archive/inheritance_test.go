@@ -122,6 +122,10 @@ func TestLostClusterThatArchivesOldRecordsDoesNotSupersedeItsSuccessor(t *testin
 
 	parent.appendSegments(2, 2, 10)
 	parent.upload(uploader)
-	_, err = ReadSnapshot(t.Context(), store, Selector{}) // A database's crash recovery writes new records without a client.
-	require.ErrorContains(t, err, "choose one with --archive-cluster")
+	// A database's crash recovery writes new records without a client.
+	for _, expiredCount := range []int{1, 7} { // The second also expires the first record after the end of child.
+		parent.expireObjects(store, parent.listSegments()[:expiredCount])
+		_, err = ReadSnapshot(t.Context(), store, Selector{})
+		require.ErrorContains(t, err, "choose one with --archive-cluster")
+	}
 }
