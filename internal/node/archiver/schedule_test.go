@@ -18,6 +18,7 @@ import (
 // emptySource is a log without a finished segment.
 type emptySource struct{ archive.Source }
 
+func (emptySource) GetTerms() record.TermHistory              { return nil }
 func (emptySource) ListIntactRanges(ids.Position) []ids.Range { return nil }
 func (emptySource) FindSegmentStart(ids.Position) ids.Point   { return ids.Point{} }
 func (emptySource) FindReleaseLimit(ids.Offset) ids.Position  { return 0 }

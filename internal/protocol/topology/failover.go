@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // MaxFailoverPause bounds a pause, so that a forgotten one ends by itself.
@@ -125,6 +126,9 @@ func appointBestLog(c *View, change Change) error {
 		c.forceTerm(0)
 		c.ForcedEnd.Offset = best.End.Offset
 		c.Archive.truncate(best.End)
+		if version.GateInheritanceCut.IsOpen(c.GetActiveVersion()) {
+			c.Archive.truncateInheritance(best.End)
+		}
 		c.revertReleaseOffsets(best)
 		c.truncateLosses(best.End)
 	}

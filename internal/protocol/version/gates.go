@@ -38,6 +38,8 @@ const (
 	GateBackupDescriptorCopy
 	// GateRestoredHolds lets a longer window lower the consumers' floor.
 	GateRestoredHolds
+	// GateInheritanceCut lets an override cut the log that a restored cluster counts as inherited.
+	GateInheritanceCut
 	// GateSettledRequests stores the ID of a repeated request whose change was already in effect.
 	GateSettledRequests
 	// GateDurableFence makes a log's first writer fence wait until the commit set and the archive have stored it.

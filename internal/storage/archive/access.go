@@ -8,8 +8,15 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
+
+// HistorySource is a Source that also has its term history.
+type HistorySource interface {
+	Source
+	GetTerms() record.TermHistory
+}
 
 // Access is what a host lends to the disk requests of a replica that use the archive.
 type Access struct {
@@ -19,7 +26,7 @@ type Access struct {
 	// GetSlots, which may be nil, is StorePool.GetSlots.
 	GetSlots func(url string) *Slots
 	// Source is the replica's log, read at the archive's share of the disk.
-	Source Source
+	Source HistorySource
 	// ReadClock is for Task.ReadClock, and GenerateID for a new Identity.
 	ReadClock  func() time.Time
 	GenerateID func() string
@@ -85,6 +92,9 @@ func (a *Access) Open(configuration *topology.Configuration, fingerprint string)
 		} else if !isFound {
 			return nil, fmt.Errorf("%w: it has no object of cluster %s, from which this one was restored", ErrWrongStore, parent)
 		}
+	}
+	if err := checkOwnership(a.Lifetime, store, configuration, a.Source); err != nil {
+		return nil, err
 	}
 	identity.ID = topology.ArchiveID(a.GenerateID())
 	return propose(a.Lifetime, store, identity)

@@ -265,7 +265,13 @@ func (s *Snapshot) findInheritedEnd(ancestor *Snapshot) (ids.Point, bool) {
 	if index < 0 {
 		return ids.Point{}, false
 	}
-	return s.archive.Ancestors[index].End, true
+	end := s.archive.Ancestors[index].End
+	for _, term := range s.Branch.Terms { // An override may have replaced inherited log since the identity was stored.
+		if term.Start.Position < end.Position && term.Term > ancestor.Branch.Terms.LastTerm() && ancestor.HasSegment() {
+			return term.Start, true
+		}
+	}
+	return end, true
 }
 
 // Describe says in one line where the cluster's log ends, and how it relates to that of Others.

@@ -28,9 +28,8 @@ func TestStaleNodeCreatesNoSecondIdentity(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, store, _ := newArchivedFixture(t)
 			maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool { return strings.Contains(key, deletedKeyPart) })
-			_, err := openAsNode(t, store, 1, "", "")
-			require.NoError(t, err)
-			_, err = Open(t.Context(), store, "cluster", 0)
+			require.NoError(t, f.openUnconfirmed(store, 0, 0))
+			_, err := Open(t.Context(), store, "cluster", 0)
 			require.ErrorIs(t, err, ErrNotFound)
 
 			_, err = openAsNode(t, store, 2, f.archive.ID, f.archive.GetFingerprint())

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
 // Release moves First to the last segment start that is at most before and
@@ -104,3 +105,6 @@ func (l *Log) FindAgeLimit(cutoff time.Time) ids.Position {
 	}
 	return limit
 }
+
+// GetTerms returns State.Terms, for a caller that does not import this package.
+func (l *Log) GetTerms() record.TermHistory { return l.GetState().Terms }
