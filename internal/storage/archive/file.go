@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -52,11 +53,13 @@ type fileUpload struct {
 	store *fileStore
 	key   string
 	// file is nil if it could not be created, and after Abort. err is the first failure.
-	file          *os.File
-	isClosed      bool
-	output        io.Writer
-	unsyncedBytes int
-	err           error
+	file     *os.File
+	isClosed bool
+	output   io.Writer
+	// unsyncedChecksum is the CRC-32 of the unsyncedBytes that follow syncedBytes.
+	syncedBytes, unsyncedBytes int64
+	unsyncedChecksum           uint32
+	err                        error
 }
 
 func (s *fileStore) getPath(key string) string { return filepath.Join(s.root, filepath.FromSlash(key)) }
@@ -140,7 +143,7 @@ func (s *fileStore) Create(ctx context.Context, key string) Upload {
 		u.err = s.createDirectory(uploadDirectoryName, group)
 	}
 	if u.err == nil {
-		u.file, u.err = os.OpenFile(s.getPath(uploadDirectoryName+"/"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+		u.file, u.err = os.OpenFile(s.getPath(uploadDirectoryName+"/"+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
 	}
 	if u.err == nil {
 		shareWithGroup(u.file.Name(), fileMode, group)
@@ -156,15 +159,32 @@ func (u *fileUpload) Write(data []byte) (byteCount int, err error) {
 	if u.err == nil {
 		byteCount, u.err = u.output.Write(data)
 	}
-	if u.unsyncedBytes += byteCount; u.err == nil && u.unsyncedBytes >= fileSyncBytes {
-		u.unsyncedBytes, u.err = 0, u.file.Sync()
+	u.unsyncedChecksum = crc32.Update(u.unsyncedChecksum, crc32.IEEETable, data[:byteCount])
+	if u.unsyncedBytes += int64(byteCount); u.err == nil && u.unsyncedBytes >= fileSyncBytes {
+		u.err = u.syncAndVerify()
 	}
 	return byteCount, classifyFileError(u.err)
 }
 
+// syncAndVerify reads the new bytes back from the device or the server, since a file system compares no checksum of the writer.
+func (u *fileUpload) syncAndVerify() error {
+	if err := u.file.Sync(); err != nil {
+		return err
+	}
+	_ = unix.Fadvise(int(u.file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file system that refuses this is read through its cache.
+	stored := crc32.NewIEEE()
+	if _, err := io.Copy(stored, io.NewSectionReader(u.file, u.syncedBytes, u.unsyncedBytes)); err != nil {
+		return err
+	} else if stored.Sum32() != u.unsyncedChecksum {
+		return fmt.Errorf("%w %s: the %d bytes from byte %d on differ from those that were written", ErrDamaged, u.key, u.unsyncedBytes, u.syncedBytes)
+	}
+	u.syncedBytes, u.unsyncedBytes, u.unsyncedChecksum = u.syncedBytes+u.unsyncedBytes, 0, 0
+	return nil
+}
+
 func (u *fileUpload) Flush() error {
 	if u.err == nil && !u.isClosed {
-		u.isClosed, u.err = true, errors.Join(u.file.Sync(), u.file.Close())
+		u.isClosed, u.err = true, errors.Join(u.syncAndVerify(), u.file.Close())
 	}
 	return classifyFileError(u.err)
 }
