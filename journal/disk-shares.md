@@ -30,7 +30,7 @@ Nothing else changed. Refusals, swaps of a full standby, dropped holds and the l
 - With several logs on a node, one can use 15/16 of the space. A node's only log uses all of it.
 - The growth is not stored. After a restart inside the margin, the log that had stopped takes half of the rest again.
 - The space of a dropped hold returns to the other logs after 0.2 to 0.5 s: an epoch, a plan, a release and a refresh. Half of the margin must outlast that.
-  A simulation that used it up in 0.25 s lost a second, small hold in some seeds.
+  A simulation that used it up in 0.25 s lost a second, small hold in some seeds, until [large holds were charged with the recent appends](bugs/bug-small-hold-is-dropped-needlessly.md).
 - The margin must hold a few segments of each active log. The first simulation had 70 KiB of it, and the other logs stopped too, because each file is rounded to a block.
 
 **Tests.** `sim.TestLogThatFillsTheDisksStopsNoOther`, `sim.TestLargestHoldIsDroppedBeforeAnotherLogLosesItsHoldOrStops`, `moves.TestFullDiskIsBlamedOnTheLargestLog`.

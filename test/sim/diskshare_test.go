@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -72,7 +70,7 @@ func TestLogThatFillsTheDisksStopsNoOther(t *testing.T) {
 
 func TestLargestHoldIsDroppedBeforeAnotherLogLosesItsHoldOrStops(t *testing.T) {
 	// The margin has only 800 KiB here, and the space of a dropped hold takes up to half a second to return.
-	for appendInterval, mayLoseSmallHold := range map[time.Duration]bool{50 * time.Millisecond: false, 10 * time.Millisecond: true} {
+	for _, appendInterval := range []time.Duration{50 * time.Millisecond, 10 * time.Millisecond} {
 		t.Run("appends every "+appendInterval.String(), func(t *testing.T) {
 			runScenario(t, configureSharedDisk, func(c *scenario) {
 				held := c.startNamedLog("held", "all")
@@ -86,11 +84,7 @@ func TestLargestHoldIsDroppedBeforeAnotherLogLosesItsHoldOrStops(t *testing.T) {
 				growing.appendAtInterval(appendInterval, "the margin is passed", func() bool { return growing.measureLogBytes() >= 2<<20 })
 				growing.appendUntilSize(3 << 20)
 				c.require(held.findMember(c.n6).State == topology.StateNeedsResync, "the large hold was not dropped")
-				if c.findMember(c.n6).State != topology.StateActive {
-					err := errors.New("the small hold of the default log was dropped")
-					c.require(mayLoseSmallHold, "%v", err)
-					knownbug.AllowFailure(t, "A disk that fills within a second can lose more holds than needed", "the small hold", err)
-				}
+				c.require(c.findMember(c.n6).State == topology.StateActive, "the small hold of the default log was dropped")
 				c.requireCount("append result: disk_full", 0)
 				c.leaveFreeBytes(64 << 20)
 			})

@@ -31,6 +31,7 @@ func (s *Store) Maintain() (more bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.maintenanceCount, s.spareOwnerCount, s.preparedSpareBytes = s.maintenanceCount+1, 0, 0
+	s.recentAppends.update(s.appendedBytes.Load())
 	logErrors := make([]error, len(s.logs))
 	run := func(logs []*Log, steps ...maintenanceStep) {
 		for index, l := range logs {

@@ -121,7 +121,7 @@ func (s *Store) refreshSpace(logs []*Log) error {
 	marginBytes := getMarginBytes(freeBytes, sizes)
 	for index, l := range logs {
 		l.mutex.Lock()
-		l.space.share.refresh(int64(sizes[index]), freeBytes+headroomBytes[index], marginBytes)
+		l.space.share.refresh(int64(sizes[index]), freeBytes+headroomBytes[index], marginBytes, s.recentAppends.recentBytes)
 		l.space.volumeFreeBytes, l.space.hasLargerLog = volumeFreeBytes, sizes[index] < maxSize
 		l.space.maxAppendedBytes = appendedBytes + freeBytes + headroomBytes[index]
 		l.mutex.Unlock()

@@ -5,6 +5,17 @@ import "github.com/epochlog/epochlog/internal/protocol/ids"
 // marginDivisor sets the margin: the last part of the space for log, which the logs of a store share by their growth.
 const marginDivisor = 8
 
+// recentStepCount is for how many steps of Maintain, about a second, an append counts as recent.
+const recentStepCount = 10
+
+// recentAppends predicts what the logs of a store append while the space of a dropped hold returns.
+type recentAppends struct{ recentBytes, totalBytes int64 }
+
+// update takes Store.appendedBytes, once in each step of Maintain.
+func (r *recentAppends) update(totalBytes int64) {
+	r.recentBytes, r.totalBytes = r.recentBytes-r.recentBytes/recentStepCount+totalBytes-r.totalBytes, totalBytes
+}
+
 // spaceShare makes the log that fills a volume run out of space before the others do. A log is charged with what it
 // has taken of the margin, or else with its holds, and has no free bytes once that charge equals the volume's.
 // So one log takes at most half of what is left, and a log of constant size needs none, however large.
@@ -30,7 +41,8 @@ func getMarginBytes(freeBytes int64, sizes []ids.Position) int64 {
 	return max(0, freeBytes/marginDivisor)
 }
 
-func (s *spaceShare) refresh(sizeBytes, freeBytes, marginBytes int64) {
+// refresh charges a large hold with recentBytes beyond the margin, so that its space returns before a smaller hold reaches its limit.
+func (s *spaceShare) refresh(sizeBytes, freeBytes, marginBytes, recentBytes int64) {
 	bytesAboveMargin := max(0, freeBytes-marginBytes)
 	if bytesAboveMargin > 0 || s.marginBytes == 0 {
 		s.baselineBytes = sizeBytes + bytesAboveMargin
@@ -38,7 +50,7 @@ func (s *spaceShare) refresh(sizeBytes, freeBytes, marginBytes int64) {
 		s.baselineBytes = min(s.baselineBytes, sizeBytes)
 	}
 	s.marginBytes = marginBytes
-	s.unchargedBytes = min(s.baselineBytes, sizeBytes+bytesAboveMargin-min(s.heldBytes, marginBytes))
+	s.unchargedBytes = min(s.baselineBytes, sizeBytes+bytesAboveMargin-min(s.heldBytes, marginBytes+recentBytes))
 }
 
 // limitFreeBytes returns the part of the volume's freeBytes that a log of sizeBytes may take.

@@ -80,6 +80,7 @@ type Store struct {
 	leftovers []ids.LogID
 	// spareOwnerCount is the number of logs that have a spare, during Maintain. maintenanceCount counts its calls.
 	spareOwnerCount, maintenanceCount int
+	recentAppends                     recentAppends
 	// preparedSpareBytes is what this Maintain has allocated since it refreshed the free space.
 	preparedSpareBytes int64
 	// hasCurrentFormat is set by raiseFormatVersion.
