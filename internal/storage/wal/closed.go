@@ -64,6 +64,11 @@ func (l *Log) takeUnstoredEntries() (entries []journalEntry, generation journalG
 		}
 		entries = append(entries, entry)
 	}
+	if len(entries) == 0 && entry.generation > 0 && entry.mark.end.Position > l.manifest.saved.Position {
+		// The mark proves that invalid bytes in the last stored batches are damage.
+		entry.lastSegment, entry.data = entry.mark.segment, nil
+		entries = append(entries, entry)
+	}
 	return entries, l.journal.generation
 }
 

@@ -32,7 +32,9 @@ type journalImage struct {
 	invalidPages map[int64][]byte
 	// invalidEntries holds what the headers in those pages claim.
 	invalidEntries map[ids.LogID][]journalEntry
-	fileBytes      int64
+	// destroyedOffsets has the invalid pages whose headers no torn write explains. Any log may have had an entry there.
+	destroyedOffsets []int64
+	fileBytes        int64
 }
 
 // readJournal reads the ring, and the pages that were copied out of it.
@@ -63,6 +65,9 @@ func readPages(fileSystem vfs.FS, path string) (journalImage, error) {
 		} else if _, isUnreadable := slices.BinarySearch(unreadableOffsets, offset); isUnreadable || hasNonZeroByte(page) {
 			image.invalidPages[offset] = slices.Clone(page)
 			body, entries = page[min(len(page), envelope.HeaderSize):], image.invalidEntries
+			if isUnreadable || !hasIntactStart(page) {
+				image.destroyedOffsets = append(image.destroyedOffsets, offset)
+			}
 		}
 		for log, entry := range parseEntries(body, version) {
 			entry.offset = offset
@@ -70,6 +75,14 @@ func readPages(fileSystem vfs.FS, path string) (journalImage, error) {
 		}
 	}
 	return image, nil
+}
+
+// hasIntactStart reports whether the first header of page is whole or blank, as it is after a torn write.
+func hasIntactStart(page []byte) bool {
+	for range parseEntries(page[min(len(page), envelope.HeaderSize):], FormatVersion) {
+		return true
+	}
+	return !hasNonZeroByte(page[:min(len(page), pageHeaderBytes)])
 }
 
 // selectTornPages returns the log in content's entries after end, and each invalid page that may have the next entry of log.
@@ -87,6 +100,10 @@ func (image *journalImage) selectTornPages(log ids.LogID, content *journalConten
 		if entry.generation >= content.generation && entry.position <= end && end < entry.getEnd() {
 			offsets = append(offsets, entry.offset)
 		}
+	}
+	// In a ring that has only this log, the next page is known.
+	if _, hasOwn := image.entries[log]; len(image.entries) > 1 || len(image.entries) == 1 && !hasOwn {
+		offsets = append(offsets, image.destroyedOffsets...)
 	}
 	for index, offset := range offsets {
 		if !slices.Contains(offsets[:index], offset) {

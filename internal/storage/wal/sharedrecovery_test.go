@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
@@ -48,6 +49,23 @@ func TestUnreadableLastPageIsATornTailOfItsLog(t *testing.T) {
 	t.Parallel()
 	logs, offset := newLogsWithLastPage(t)
 	require.NoError(t, logs[0].memory.MarkUnreadable(logs[0].store.journal.path, offset))
+	require.Equal(t, "number of torn tails", len(crashAndRecoverLogs(t, logs)[1].ListTornTails()), 1)
+}
+
+func TestOverwrittenLastPageIsATornTailOfItsLog(t *testing.T) {
+	t.Parallel()
+	logs, offset := newLogsWithLastPage(t)
+	require.NoError(t, updateFile(logs[0].memory, logs[0].store.journal.path, func(file vfs.File) error {
+		_, err := file.WriteAt([]byte(strings.Repeat("x", pageBytes)), offset)
+		return err
+	}))
+	require.Equal(t, "number of torn tails", len(crashAndRecoverLogs(t, logs)[1].ListTornTails()), 1)
+}
+
+func TestLastPageWithAWrongLogIDIsATornTailOfItsLog(t *testing.T) {
+	t.Parallel()
+	logs, offset := newLogsWithLastPage(t)
+	require.NoError(t, logs[0].memory.FlipBit(logs[0].store.journal.path, 8*(offset+envelope.HeaderSize+1)))
 	logs = crashAndRecoverLogs(t, logs)
 	var err error
 	if len(logs[1].ListTornTails()) == 0 {

@@ -93,10 +93,21 @@ func (l *Log) resumeWriter(last segment, end, staleEnd ids.Position) error {
 		segment: last, path: path, file: file, end: end, attemptedEnd: end, staleEnd: staleEnd,
 		partialBlock: make([]byte, last.getFileOffset(end)%l.blockSize),
 	}
-	if err := l.readFileRange(last, next.partialBlock, next.getTail().offset); err != nil {
+	if err := l.readPatched(last, next.partialBlock, next.getTail().offset, vfs.ReadOnly, l.readForRewrite); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	return l.replaceWriter(next)
+}
+
+// readForRewrite is vfs.ReadPadded for bytes that are written back. Zeros may replace them only if the disk can read other blocks.
+func (l *Log) readForRewrite(file vfs.File, destination []byte, offset int64) error {
+	err := vfs.ReadPadded(file, destination, offset)
+	if vfs.IsUnreadable(err) {
+		if outage := vfs.CheckReads(l.fs, l.directory); outage != nil {
+			return errors.New(outage.Error()) // With its cause, it would count as an unreadable block.
+		}
+	}
+	return err
 }
 
 // getTail returns the partial block as a patch.
