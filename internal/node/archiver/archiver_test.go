@@ -16,6 +16,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // The indexes of a fixture's members.
@@ -34,12 +35,20 @@ type fixture struct {
 	now time.Time
 }
 
+// endedLog has only the end of a Log.
+type endedLog struct {
+	Log
+	end ids.Point
+}
+
+func (l endedLog) GetState() wal.State { return wal.State{End: l.end} }
+
 func newPoint(position int) ids.Point {
 	return ids.Point{Position: ids.Position(position), Offset: ids.Offset(position)}
 }
 
 func newFixture() *fixture {
-	f := &fixture{now: time.Unix(1e6, 0), Cluster: Cluster{Plan: new(retention.Plan)}}
+	f := &fixture{now: time.Unix(1e6, 0), Cluster: Cluster{Plan: new(retention.Plan), Log: endedLog{end: ids.UnboundedPoint}}}
 	f.Configuration = &topology.Configuration{Epoch: 1, Archive: topology.Archive{ID: "store"}, CommitSet: []topology.Process{{Member: 1}, {Member: 2}}}
 	for index, name := range []string{"primary", "synchronous", "local", "remote"} {
 		f.Configuration.Members = append(f.Configuration.Members, topology.Member{ID: ids.MemberID(index + 1), Name: name, Site: fmt.Sprint(index == remote)})
@@ -216,4 +225,14 @@ func TestUploaderWaitsForTheEpochOfItsElection(t *testing.T) {
 		worker.TakeJobs(now, &Local{Configuration: configuration})
 		require.Equal(t, fmt.Sprint("whether it uploads in epoch ", configuration.Epoch), worker.uploader != nil, configuration.Epoch == 5)
 	}
+}
+
+func TestArchiveThatEndsBeyondThePrimaryIsNoCopy(t *testing.T) {
+	f := newFixture()
+	f.Cluster.Log = endedLog{end: newPoint(5)}
+	f.advance(0)
+	f.sendResult(&wire.ArchiveExtent{End: newPoint(9), Ranges: ids.RangeSet{{End: newPoint(9)}}}, wire.ArchiveFailure{})
+	f.advance(0)
+	require.Equal(t, "archived ranges", len(f.DescribeHolder(f.Configuration, nil).Has), 0)
+	require.Equal(t, "fault", f.GetStatus(f.now, &f.Cluster).Failure.Fault, wire.ArchiveNoAccess)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 // Member is the primary's view of one node.
@@ -75,6 +76,17 @@ func (c *Cluster) findFirstHeldOffset() ids.Offset {
 		return ownFirst
 	}
 	return policyFirst
+}
+
+// refuseForeignExtent turns a report of objects beyond the primary's log into a failure. Only the primary can tell
+// that they are of another log, since any other uploader may lag.
+func (c *Cluster) refuseForeignExtent(report *wire.ArchiveReport) *wire.ArchiveReport {
+	if report.Extent == nil || report.Extent.End.Position <= c.Log.GetState().End.Position {
+		return report
+	}
+	refused := *report
+	refused.Extent, refused.Upload = nil, describeFailure(archive.NewForeignLogError(report.Extent.End.Offset))
+	return &refused
 }
 
 // listCandidates returns the members that reach a store now.
@@ -164,7 +176,7 @@ func (c *Coordinator) GetGeneration() ids.Epoch { return c.generation }
 func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
 	c.followConfiguration(now, cluster.Configuration)
 	if index := slices.IndexFunc(cluster.Members, func(m Member) bool { return m.ID == c.uploader }); index >= 0 {
-		c.observeUploader(now, &cluster.Members[index].Report)
+		c.observeUploader(now, cluster.refuseForeignExtent(&cluster.Members[index].Report))
 	}
 	c.extent = c.extent.ApplyRelease(now, cluster.Configuration.Archive.GetRelease())
 	reporters := slices.DeleteFunc(slices.Clone(cluster.Members), func(m Member) bool { return m.Report.Generation != c.generation })

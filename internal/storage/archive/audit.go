@@ -117,6 +117,9 @@ func (u *Uploader) surveyStore(ctx context.Context, l *Log, source Source, task 
 	if u.last == nil {
 		from = ids.Point{}
 	} else if _, isKnown := u.listed.Find(u.last.Start.Position); !isKnown && !u.last.IsCold {
+		if err := l.checkLastSegment(u.last, source, task); err != nil {
+			return err
+		}
 		if _, err := l.verifyAgainstLocal(ctx, u.last, source); err != nil && !isUnreadable(l.handleReadFailure(ctx, u.last, err)) {
 			return err
 		}

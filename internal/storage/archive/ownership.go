@@ -31,7 +31,7 @@ func checkOwnership(ctx context.Context, store Store, configuration *topology.Co
 			return err
 		}
 	} else if lastTerm := stored.Branch.Terms.LastTerm(); lastTerm > configuration.Term {
-		return newForeignLogError(fmt.Sprintf("it has term %d, and this log is at term %d", lastTerm, configuration.Term))
+		return describeForeignLog(fmt.Sprintf("it has term %d, and this log is at term %d", lastTerm, configuration.Term))
 	}
 	if last == nil || last.Key == "" || continuesSegment(local, last) {
 		return nil
@@ -42,17 +42,43 @@ func checkOwnership(ctx context.Context, store Store, configuration *topology.Co
 	if isAbsent && stored.archive.Epoch < configuration.Archive.Generation {
 		return nil
 	}
-	return newForeignLogError(fmt.Sprintf("this node's log does not continue its records, which end at offset %d", last.End.Offset))
+	return NewForeignLogError(last.End.Offset)
+}
+
+// checkLastSegment fails if source has saved log at the end of last, and that is no continuation of it. A cluster that is
+// started from old images has the archive's ID, and uses the terms again under which the store has other records.
+func (l *Log) checkLastSegment(last *Segment, source Source, task *Task) error {
+	end := last.End.Position
+	_, isFinished := task.listLocalRanges(source).Find(end)
+	isInLastSegment := source.FindSegmentStart(task.Saved).Position < end && end < task.Saved
+	if !isFinished && !isInLastSegment || l.mayBeExtended(last) {
+		return nil
+	}
+	next, isRead := readHeaderAfter(source, last)
+	if source.FindSegmentStart(end) != last.End || isRead && next.PreviousChecksum != last.Checksum {
+		return NewForeignLogError(last.End.Offset)
+	}
+	return nil
+}
+
+func readHeaderAfter(local Source, segment *Segment) (next record.Header, isRead bool) {
+	batch, err := local.Read(nil, segment.End.Position, segment.End.Position+record.MaxBatchBytes, 0)
+	next, parseError := record.ParseHeader(batch)
+	return next, err == nil && parseError == nil && next.Start == segment.End
 }
 
 // continuesSegment compares one checksum, which covers all earlier log.
 func continuesSegment(local Source, segment *Segment) bool {
-	batch, err := local.Read(nil, segment.End.Position, segment.End.Position+record.MaxBatchBytes, 0)
-	next, parseError := record.ParseHeader(batch)
-	return err == nil && parseError == nil && next.Start == segment.End && next.PreviousChecksum == segment.Checksum
+	next, isRead := readHeaderAfter(local, segment)
+	return isRead && next.PreviousChecksum == segment.Checksum
 }
 
-func newForeignLogError(evidence string) error {
-	return fmt.Errorf("%w: it has another log with this cluster's ID: %s; if the cluster was installed again from its old bundles, "+
+// NewForeignLogError reports archived records, up to endOffset, that the local log does not continue. It matches ErrWrongStore.
+func NewForeignLogError(endOffset ids.Offset) error {
+	return describeForeignLog(fmt.Sprintf("this node's log does not continue its records, which end at offset %d", endOffset))
+}
+
+func describeForeignLog(evidence string) error {
+	return fmt.Errorf("%w: it has another log with this cluster's ID: %s; if the cluster was installed again from old bundles or images, "+
 		"restore that log with 'epochlog init --from-archive', or set another archive_url", ErrWrongStore, evidence)
 }

@@ -84,3 +84,16 @@ func TestRestoredClusterWithRecordsBeforeItsInheritedEndIsNoDrill(t *testing.T) 
 	_, err := ReadSnapshot(t.Context(), store, Selector{})
 	require.ErrorContains(t, err, "choose one with --archive-cluster")
 }
+
+func TestUploaderRefusesObjectsThatItsLogDoesNotContinue(t *testing.T) {
+	for name, recordBytes := range map[string]int{"equal boundaries": 10, "other boundaries": 33} {
+		t.Run(name, func(t *testing.T) {
+			_, store, _ := newArchivedFixture(t)
+			copied, uploader := newFixture(t, store), new(Uploader)
+			copied.clockOffset = time.Hour
+			copied.appendSegments(8, 2, recordBytes)
+			require.ErrorIs(t, copied.advance(uploader), ErrWrongStore)
+			require.Equal(t, "whether there is an extent", uploader.GetExtent() != nil, false)
+		})
+	}
+}
