@@ -229,7 +229,7 @@ func TestUploaderWaitsForTheEpochOfItsElection(t *testing.T) {
 
 func TestArchiveThatEndsBeyondThePrimaryIsNoCopy(t *testing.T) {
 	f := newFixture()
-	f.Cluster.Log = endedLog{end: newPoint(5)}
+	f.Log = endedLog{end: newPoint(5)}
 	f.advance(0)
 	f.sendResult(&wire.ArchiveExtent{End: newPoint(9), Ranges: ids.RangeSet{{End: newPoint(9)}}}, wire.ArchiveFailure{})
 	f.advance(0)
