@@ -2,9 +2,11 @@ package archive
 
 import (
 	"crypto/rand"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -64,11 +66,7 @@ func TestLogAcceptsItsOwnArchiveAgain(t *testing.T) {
 	require.NoError(t, overridden.openUnconfirmed(store, 0, 2))
 
 	f.appendSegments(2, 2, 10)
-	state := f.log.GetState()
-	tail, err := f.log.Read(nil, state.LastCheckpoint.Position, state.End.Position, 1<<20)
-	require.NoError(t, err)
-	f.log = openLog(t)
-	require.NoError(t, f.log.Append(tail))
+	f.keepLastSegment()
 	require.NoError(t, f.openUnconfirmed(store, 9, 0))
 	require.ErrorIs(t, f.openUnconfirmed(store, 0, 0), ErrWrongStore) // No earlier archive_url explains the objects.
 }
@@ -96,4 +94,25 @@ func TestUploaderRefusesObjectsThatItsLogDoesNotContinue(t *testing.T) {
 			require.Equal(t, "whether there is an extent", uploader.GetExtent() != nil, false)
 		})
 	}
+}
+
+func TestReinstalledClusterThatHasReleasedItsLogRefusesTheFormerArchive(t *testing.T) {
+	_, store, _ := newArchivedFixture(t)
+	reinstalled := newFixture(t, new(MemoryStore))
+	reinstalled.appendSegments(8, 2, 33)
+	reinstalled.keepLastSegment()
+	var err error
+	if reinstalled.openUnconfirmed(store, 9, 0) == nil {
+		err = errors.New("the former archive is accepted")
+	}
+	knownbug.ExpectFailure(t, "A reinstalled cluster that has released its log can take the former archive for its own", "is accepted", err)
+}
+
+// keepLastSegment replaces the log with one that has released all finished segments.
+func (f *fixture) keepLastSegment() {
+	state := f.log.GetState()
+	tail, err := f.log.Read(nil, state.LastCheckpoint.Position, state.End.Position, 1<<20)
+	require.NoError(f.t, err)
+	f.log = openLog(f.t)
+	require.NoError(f.t, f.log.Append(tail))
 }
