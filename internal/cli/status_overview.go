@@ -17,9 +17,13 @@ const maxUnhealthyRows = 20
 func writeOverview(output io.Writer, status *admin.Status) {
 	overview := status.Overview
 	unhealthyCount := overview.CriticalCount + overview.WarningCount
+	logCount := fmt.Sprint(overview.LogCount)
+	if overview.MayLackLogs {
+		logCount = "at least " + logCount
+	}
 	writeTable(output, appendReleaseRow([][]string{
-		{"Logs:", fmt.Sprintf("%d: %d critical, %d with warnings, %d healthy",
-			overview.LogCount, overview.CriticalCount, overview.WarningCount, overview.LogCount-unhealthyCount)},
+		{"Logs:", fmt.Sprintf("%s: %d critical, %d with warnings, %d healthy",
+			logCount, overview.CriticalCount, overview.WarningCount, overview.LogCount-unhealthyCount)},
 		{"Writes:", fmt.Sprintf("accepted by %d of %d logs, at %s",
 			overview.WritableCount, overview.LogCount, admin.FormatRate(overview.WriteBytesPerSecond))},
 		{"Epoch of default:", describeEpoch(status)},
@@ -32,7 +36,9 @@ func writeOverview(output io.Writer, status *admin.Status) {
 	rows := [][]string{{"NODE", "SITE", "STATE", "PRIMARIES", "REPLICAS", "UNREADABLE", "HELD", "LOG", "FREE"}}
 	for _, node := range overview.Nodes {
 		state := "running"
-		if !node.Reachable {
+		if !node.Reachable && node.Joining {
+			state = "not joined yet"
+		} else if !node.Reachable {
 			state = "UNREACHABLE"
 		}
 		if node.Retiring {

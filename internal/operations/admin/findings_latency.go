@@ -72,6 +72,13 @@ func (s *Status) listSlowDisks() (disks []SlowDisk) {
 	if standIn == nil || standIn.Site == primary.Site || s.Bottleneck.Resource != wire.ResourceLink {
 		return nil
 	}
+	// A lost local node explains the stand-in by itself, and the spares' flushes are long while they take its place.
+	if slices.ContainsFunc(s.Members, func(member MemberStatus) bool {
+		isAbsent := !member.Reachable && !member.Connected && member.Role != topology.RoleJoining
+		return isAbsent && member.Site == primary.Site && s.Configuration.FindMember(member.ID).SyncEligible
+	}) {
+		return nil
+	}
 	for _, member := range s.Members {
 		view := s.findStandbyView(member.ID)
 		isSpare := member.Site == primary.Site && member.Role == topology.RoleAsync && s.Configuration.FindMember(member.ID).CanEnterCommitSet()

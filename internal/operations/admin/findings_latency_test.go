@@ -51,6 +51,10 @@ func TestSlowDiskBehindARemoteStandInIsNamed(t *testing.T) {
 	status := cluster.getStatus()
 	expectContains(t, status.Bottleneck.String(), "set by the slow disk of main-3 (100ms for a flush)")
 	expectContains(t, requireFinding(t, status.Findings, "slow_disk").Message, "main-3 takes 100ms")
+
+	cluster.killProcesses("main-2")
+	cluster.getView("main-2").Connected = false
+	expectEqual(t, "the cause after the loss of a node", "the link of east-1", cluster.getStatus().Bottleneck.Cause)
 }
 
 func TestUnexplainedDelayNamesOnlyTheMember(t *testing.T) {

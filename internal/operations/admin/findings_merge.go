@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -52,15 +53,21 @@ type findingMerger struct {
 // outage merges the findings about nodes that do not answer, whose messages differ between logs.
 type outage struct {
 	logs []string
-	// members has, for each node, its replica with the largest hold.
+	// members has, for each node, a copy of one replica, with the sum of all holds and the least time left.
 	members map[string]*MemberStatus
 }
 
 func (o *outage) addLog(status *Status) {
 	o.logs = append(o.logs, status.Log)
 	for _, member := range status.unreachable {
-		if known := o.members[member.Name]; known == nil || getHeldBytes(member) > getHeldBytes(known) {
-			o.members[member.Name] = member
+		total := o.members[member.Name]
+		if total == nil {
+			o.members[member.Name] = new(*member)
+			continue
+		}
+		total.HeldBytes = new(getHeldBytes(total) + getHeldBytes(member))
+		if left := member.HoldSecondsLeft; left != nil && (total.HoldSecondsLeft == nil || *left < *total.HoldSecondsLeft) {
+			total.HoldSecondsLeft = left
 		}
 	}
 }
@@ -109,7 +116,7 @@ func (m *findingMerger) addFinding(finding Finding, logName string) {
 	}
 }
 
-// listFindings starts each message with its logs. A suggested command names the first of those.
+// listFindings starts each message with its logs. A suggested command names the first of those, except that an override plans for all.
 func (m *findingMerger) listFindings() []Finding {
 	findings := findingList{}
 	for _, finding := range m.statuses.findings {
@@ -126,6 +133,9 @@ func (m *findingMerger) listFindings() []Finding {
 	}
 	for index := range findings {
 		if finding := &findings[index]; len(finding.Logs) > 0 {
+			if len(finding.Logs) > 1 && strings.HasPrefix(finding.Command, "epochlog failover --") {
+				addLogFlags(`"*"`, &finding.Command)
+			}
 			addLogFlags(finding.Logs[0], &finding.Message, &finding.Command)
 			finding.Message = m.describeSubject(finding.Logs) + ": " + finding.Message
 		}
@@ -138,6 +148,9 @@ func (m *findingMerger) describeSubject(names []string) string {
 	case 1:
 		return names[0]
 	case len(m.statuses.Logs):
+		if !m.statuses.isComplete {
+			return fmt.Sprintf("all %d known logs", len(names))
+		}
 		return fmt.Sprintf("all %d logs", len(names))
 	default:
 		return describeLogs(names)

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"runtime"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -131,7 +132,9 @@ func (c *Client) addLogStatuses(statuses *LogStatuses, cluster *Status, processe
 	builders.SetLimit(runtime.GOMAXPROCS(0))
 	for index, log := range logs {
 		builders.Go(func() error {
-			built[index] = c.ForLogID(log.Name, log.ID).buildLogStatus(cluster, byName, failures)
+			if built[index] = c.ForLogID(log.Name, log.ID).buildLogStatus(cluster, byName, failures); built[index] != nil {
+				built[index].Findings = slices.DeleteFunc(built[index].Findings, cluster.isWaitForJoiningNode)
+			}
 			return nil
 		})
 	}
@@ -203,6 +206,13 @@ func (p indexedProcess) extractStatus(id ids.LogID, shared *ProcessStatus) *Proc
 func DescribeAbsentLog(status witness.Status) *witness.Status {
 	status.Epoch, status.Term, status.RecordedSavedOffset, status.PrimaryUnreachable = 0, 0, 0, ""
 	return &status
+}
+
+// isWaitForJoiningNode reports whether finding says only that a node has not started since it was added. s, the status of `default`, has that.
+func (s *Status) isWaitForJoiningNode(finding Finding) bool {
+	return finding.Code == "move_blocked" && slices.ContainsFunc(s.Members, func(member MemberStatus) bool {
+		return member.Role == topology.RoleJoining && !member.Reachable && strings.Contains(finding.Message, ": "+member.Name+" is to ")
+	})
 }
 
 // diagnoseMove takes the leader's account, since that one moves the replicas.

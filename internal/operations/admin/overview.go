@@ -17,6 +17,8 @@ import (
 type Overview struct {
 	LogCount      int `json:"log_count"`
 	WritableCount int `json:"writable_count"`
+	// MayLackLogs is true if no witness has confirmed that there are no further logs.
+	MayLackLogs bool `json:"may_lack_logs,omitempty"`
 	// CriticalCount and WarningCount count the logs by LogHealth.Severity.
 	CriticalCount       int           `json:"critical_count"`
 	WarningCount        int           `json:"warning_count"`
@@ -30,12 +32,14 @@ type Overview struct {
 
 // NodeSummary adds up the replicas of one data node.
 type NodeSummary struct {
-	Name         string `json:"name"`
-	Site         string `json:"site"`
-	Reachable    bool   `json:"reachable"`
-	Retiring     bool   `json:"retiring"`
-	ReplicaCount int    `json:"replica_count"`
-	PrimaryCount int    `json:"primary_count"`
+	Name      string `json:"name"`
+	Site      string `json:"site"`
+	Reachable bool   `json:"reachable"`
+	Retiring  bool   `json:"retiring"`
+	// Joining is true for a node that was added, and has yet to join `default`.
+	Joining      bool `json:"joining,omitempty"`
+	ReplicaCount int  `json:"replica_count"`
+	PrimaryCount int  `json:"primary_count"`
 	// Drain is nil unless the node is draining.
 	Drain *wire.DrainStatus `json:"drain,omitempty"`
 	// UnreadableCount is the number of its replicas that have not answered, or serve no reads.
@@ -150,7 +154,7 @@ func checkLogs(statuses *LogStatuses, options CheckOptions) CheckReport {
 }
 
 func buildOverview(cluster *Status, statuses *LogStatuses) *Overview {
-	overview, merger := &Overview{LogCount: len(statuses.Logs)}, newFindingMerger(statuses)
+	overview, merger := &Overview{LogCount: len(statuses.Logs), MayLackLogs: !statuses.isComplete}, newFindingMerger(statuses)
 	for _, status := range statuses.Logs {
 		findings := findingList(slices.Clone(status.Findings))
 		findings.checkLog(status, 0)
@@ -204,6 +208,7 @@ func summarizeNodes(cluster *topology.View, logs []*Status) []NodeSummary {
 	for _, status := range logs {
 		for index := range status.Members {
 			if node := byName[status.Members[index].Name]; node != nil {
+				node.Joining = node.Joining || status.LogID == ids.DefaultLog && status.Members[index].Role == topology.RoleJoining
 				node.addReplica(&status.Members[index])
 			}
 		}

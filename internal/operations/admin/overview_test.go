@@ -108,7 +108,31 @@ func TestLogsAreCheckedWithoutWitnessesOrPrimaries(t *testing.T) {
 	cluster := newFakeCluster(t)
 	cluster.serveManyLogs(3, func(string, *LogReport) {})
 	cluster.killProcesses("witness-1", "witness-2", "witness-3", "main-1")
-	expectContains(t, requireFinding(t, cluster.checkLogs().Findings, "no_primary").Message, "all 4 logs: ")
+	expectContains(t, requireFinding(t, cluster.checkLogs().Findings, "no_primary").Message, "all 4 known logs: ")
+}
+
+func TestMergedFindingCoversAllOfItsLogs(t *testing.T) {
+	statuses := &LogStatuses{isComplete: true}
+	merger := newFindingMerger(statuses)
+	for _, name := range []string{"default", "orders"} {
+		status := &Status{Log: name, unreachable: []*MemberStatus{{Name: "east-1", HeldBytes: new(int64(1 << 20))}}}
+		statuses.Logs = append(statuses.Logs, status)
+		merger.addFindings(status, []Finding{
+			{Severity: SeverityWarning, Code: codeMemberUnreachable},
+			{Severity: SeverityCritical, Code: "no_primary", Command: "epochlog failover --allow-data-loss"},
+		})
+	}
+	findings := merger.listFindings()
+	expectContains(t, requireFinding(t, findings, codeMemberUnreachable).Message, "2 MiB is held for east-1")
+	require.Equal(t, "the command", requireFinding(t, findings, "no_primary").Command, `epochlog failover --log "*" --allow-data-loss`)
+}
+
+func TestNodeThatIsBeingAddedIsNoFaultOfOtherLogs(t *testing.T) {
+	cluster := &Status{Members: []MemberStatus{{Name: "main-4", Role: topology.RoleJoining}, {Name: "main-2", Role: topology.RoleAsync}}}
+	for name, expected := range map[string]bool{"main-4": true, "main-2": false} {
+		finding := Finding{Code: "move_blocked", Message: "the replicas cannot move to their placement: " + name + " is to get a replica"}
+		require.Equal(t, "whether the wait for "+name+" is omitted", cluster.isWaitForJoiningNode(finding), expected)
+	}
 }
 
 func TestLogThatWaitsAfterALossOfTheWitnessesIsNamed(t *testing.T) {

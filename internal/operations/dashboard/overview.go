@@ -15,6 +15,8 @@ const (
 	// overviewIdleFactor is the pause after an overview, in multiples of its duration, since it costs every process.
 	overviewIdleFactor = 2
 	maxOverviewPause   = 5 * time.Second
+	// minOverdueDuration is the least time after which a sample in progress counts as waiting for a process.
+	minOverdueDuration = 3 * time.Second
 )
 
 // Logs gives access to the logs of a cluster.
@@ -46,6 +48,9 @@ type overviewSampler struct {
 	mutex     sync.Mutex
 	current   overviewSnapshot
 	sampledAt time.Time
+	// overdueAt is set during a sample. From then on the last one is not current, since something has changed. duration is that of the last.
+	overdueAt time.Time
+	duration  time.Duration
 }
 
 func (s *overviewSampler) runUntilDone(ctx context.Context) {
@@ -58,13 +63,16 @@ func (s *overviewSampler) runUntilDone(ctx context.Context) {
 
 func (s *overviewSampler) takeSample(ctx context.Context) error {
 	startedAt := time.Now()
+	s.mutex.Lock()
+	s.overdueAt = startedAt.Add(max(minOverdueDuration, 2*s.duration))
+	s.mutex.Unlock()
 	status, err := s.logs.GetOverview(ctx)
 	if err == nil && !hasAnyReply(status) {
 		err = errNoReply
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err != nil {
+	if s.overdueAt, s.duration = (time.Time{}), time.Since(startedAt); err != nil {
 		s.current.Error = err.Error()
 		return err
 	}
@@ -81,7 +89,11 @@ func (s *overviewSampler) getSnapshot() *overviewSnapshot {
 		return nil
 	}
 	if result.Error == "" {
-		result.ValidMilli = max(0, overviewMaxAge-measureAge(s.sampledAt, time.Now())).Milliseconds()
+		timeLeft := overviewMaxAge - measureAge(s.sampledAt, time.Now())
+		if !s.overdueAt.IsZero() {
+			timeLeft = min(timeLeft, time.Until(s.overdueAt))
+		}
+		result.ValidMilli = max(0, timeLeft).Milliseconds()
 	}
 	return &result
 }

@@ -1,7 +1,10 @@
 package dashboard
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
@@ -28,6 +31,19 @@ func TestPageOfAllLogsLinksToEachLog(t *testing.T) {
 	require.Equal(t, "injected element", b.evaluate(`document.querySelector("#injected") == null`), any(true))
 	require.Equal(t, "first link", b.evaluate(`new URL(document.querySelector("main a").href).searchParams.get("log")`), any("ward"+markup))
 
+	b.callMethod("Emulation.setDeviceMetricsOverride", map[string]any{"width": 320, "height": 900, "deviceScaleFactor": 1, "mobile": false})
+	require.Equal(t, "the lines of one word", b.evaluate(`document.querySelector("#unhealthy td span").getClientRects().length`), any(1.0))
+
+	// A new tab has no token, and a session storage of its own.
+	link, first := b.evaluate(`document.querySelector("#links a:last-child").href`), b.session
+	b.session = ""
+	target := b.callMethod("Target.createTarget", map[string]any{"url": link})["targetId"]
+	b.session = b.callMethod("Target.attachToTarget", map[string]any{"targetId": target, "flatten": true})["sessionId"].(string)
+	b.waitUntil(`document.querySelector("#log").textContent === "orders"`)
+	b.session = ""
+	b.callMethod("Target.closeTarget", map[string]any{"targetId": target})
+	b.session = first
+
 	b.evaluate(`document.querySelector("#filter").value = "ord"`)
 	b.waitUntil(`document.querySelector("#links").textContent === "orders"`)
 	b.evaluate(`document.querySelector("#links a").click()`)
@@ -48,4 +64,32 @@ func TestPageShowsTheArchiveAndTheHoldsInIt(t *testing.T) {
 	}, neverStaleScript)
 	b.waitForText("Archived to offset\n4,321\n12 s behind, 2 KiB held")
 	require.Equal(t, "held column", b.evaluate(`document.querySelectorAll(".member")[1].cells[3].textContent`), any("in archive"))
+}
+
+// frozenLogs answers once, and then waits for its context.
+type frozenLogs struct {
+	*fakeCluster
+	hasAnswered bool
+}
+
+func (l *frozenLogs) GetOverview(ctx context.Context) (*admin.Status, error) {
+	if l.hasAnswered {
+		<-ctx.Done()
+	}
+	l.hasAnswered = true
+	return l.fakeCluster.GetOverview(ctx)
+}
+
+func TestOverviewIsNotCurrentWhileASampleHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logs := &frozenLogs{fakeCluster: newFakeCluster()}
+		logs.overview = new(admin.Overview)
+		sampler := overviewSampler{logs: logs}
+		require.NoError(t, sampler.takeSample(t.Context()))
+		go sampler.runUntilDone(t.Context())
+		time.Sleep(sampleInterval + minOverdueDuration/2)
+		require.Equal(t, "whether it is current during a sample", sampler.getSnapshot().ValidMilli > 0, true)
+		time.Sleep(minOverdueDuration)
+		require.Equal(t, "the validity once that is overdue", sampler.getSnapshot().ValidMilli, 0)
+	})
 }

@@ -16,6 +16,7 @@ import { drawPlot, roundBytesStep, roundSecondsStep } from "./plot.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
+const TAB_REPLY_TIMEOUT_MS = 300;
 const MAX_SAMPLES = 600;
 const COLOR_COUNT = 10;
 /** The log that the address selects, or "" for the first page. */
@@ -57,8 +58,20 @@ async function openSession() {
     history.replaceState(null, "", `/${location.search}`);
     sessionStorage.setItem("session", (await callServer("POST", "/api/session", token)).session);
   }
+  if (!sessionStorage.getItem("session")) {
+    tabs.postMessage(null);
+    await new Promise((resolve) => setTimeout(resolve, TAB_REPLY_TIMEOUT_MS));
+  }
   return sessionStorage.getItem("session");
 }
+
+/** A link that opens a new tab has no token, so that tab asks the others. The channel reaches only this origin, with its port. */
+const tabs = new BroadcastChannel("session");
+tabs.addEventListener("message", ({ data }) => {
+  const session = sessionStorage.getItem("session");
+  if (!data && session && !state.problem) tabs.postMessage(session);
+  else if (data && !session) sessionStorage.setItem("session", data);
+});
 
 /** @type {(message: string) => void} */
 function showProblem(message) {

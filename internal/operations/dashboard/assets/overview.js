@@ -9,10 +9,10 @@ import { createTile, renderWitness, renderWitnessTile } from "./panels.js";
  * @typedef {import("./format.js").OptionalNumber} OptionalNumber
  * @typedef {import("./panels.js").Status} Status
  * @typedef {{name: string, severity: string, writable: boolean, primary: string, codes?: string[]}} LogHealth
- * @typedef {{name: string, site: string, reachable: boolean, retiring: boolean, replica_count: number, primary_count: number,
- *   unreadable_count: number, held_bytes: number, free_bytes: OptionalNumber}} NodeSummary
+ * @typedef {{name: string, site: string, reachable: boolean, retiring: boolean, joining?: boolean, replica_count: number,
+ *   primary_count: number, unreadable_count: number, held_bytes: number, free_bytes: OptionalNumber}} NodeSummary
  * @typedef {{log_count: number, writable_count: number, critical_count: number, warning_count: number, write_bytes_per_second: number,
- *   nodes: NodeSummary[], logs: LogHealth[], findings: import("./panels.js").Finding[]}} Overview
+ *   may_lack_logs?: boolean, nodes: NodeSummary[], logs: LogHealth[], findings: import("./panels.js").Finding[]}} Overview
  */
 
 const MAX_UNHEALTHY_ROWS = 10;
@@ -21,9 +21,10 @@ const MAX_LINKS = 300;
 /** @type {(status: Status, overview: Overview) => HTMLElement[]} */
 export function renderOverviewSummary(status, overview) {
   const areAllWritable = overview.writable_count === overview.log_count;
+  const total = `${overview.may_lack_logs ? "at least " : ""}${formatCount(overview.log_count)}`;
   return [
-    createTile("Logs that accept writes", `${formatCount(overview.writable_count)} of ${formatCount(overview.log_count)}`,
-      `${formatBytes(overview.write_bytes_per_second)}/s`, areAllWritable ? "ok" : "critical"),
+    createTile("Logs that accept writes", `${formatCount(overview.writable_count)} of ${total}`,
+      `${formatBytes(overview.write_bytes_per_second)}/s`, areAllWritable ? (overview.may_lack_logs ? "warning" : "ok") : "critical"),
     createTile("Critical logs", formatCount(overview.critical_count), "need action now", overview.critical_count ? "critical" : ""),
     createTile("Logs with warnings", formatCount(overview.warning_count), "need attention", overview.warning_count ? "warning" : ""),
     renderWitnessTile(status),
@@ -49,7 +50,7 @@ export function renderUnhealthyLogs(overview) {
     renderLink(log), createElement("span", log.severity, log.severity), log.writable ? "accepted" : "not accepted", log.primary,
     (log.codes ?? []).join(", ").replaceAll("_", " "),
   ]));
-  return [createElement("article", "card",
+  return [createElement("article", "card logs",
     createElement("div", "heading", createElement("h2", "", "Unhealthy logs"),
       createElement("span", "muted", count > rows.length ? `the worst ${rows.length} of ${formatCount(count)}` : "worst first")),
     createElement("table", "", createRow("th", ["Log", "Health", "Writes", "Primary", "Findings"]), ...rows))];
@@ -64,9 +65,9 @@ export function renderLogLinks(overview, filter) {
 
 /** @type {(node: NodeSummary) => HTMLElement} */
 function renderNode(node) {
-  const notes = [node.reachable ? "" : "unreachable", node.retiring ? "retiring" : "",
+  const notes = [node.reachable ? "" : node.joining ? "not joined yet" : "unreachable", node.retiring ? "retiring" : "",
     node.reachable && node.unreadable_count ? `${node.unreadable_count} unreadable` : ""].filter(Boolean);
-  const name = createElement("span", notes.length ? (node.reachable ? "warning" : "critical") : "", [node.name, ...notes].join(" · "));
+  const name = createElement("span", notes.length ? (node.reachable || node.joining ? "warning" : "critical") : "", [node.name, ...notes].join(" · "));
   return createRow("td",
     [name, formatCount(node.primary_count), formatCount(node.replica_count), formatBytes(node.held_bytes), formatBytes(node.free_bytes)]);
 }
