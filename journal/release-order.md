@@ -29,7 +29,7 @@ Only the last was built.
 ## What still releases early
 
 - A standby with under two segments, plus 4 s of writes, of free space. Without that it could never take the snapshot (`TestFullStandbyAppliesATrimThatItHasNotReached`).
-  The baseline survives the override, so the gap is recorded as a loss.
+  The plan of an override names that gap, and the baseline survives it, so the gap is recorded as a loss.
 - `trim --allow-history-loss` is not reverted: it is for records that must become unreadable.
 - A new or emptied member takes the trims before its first configuration for applied, since it never copies that log.
 

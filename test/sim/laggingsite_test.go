@@ -104,6 +104,15 @@ func TestLaggingStandbyKeepsWhatAnUnreceivedCommitReleases(t *testing.T) {
 	})
 }
 
+// The guards of removals and the predictions take the start of each window from these reports.
+func TestAppointeeMeasuresItsWindowFromItsOwnEnd(t *testing.T) {
+	runScenario(t, useFastLoad, func(c *scenario) {
+		c.overrideToRemoteSites(c.lagRemoteSites())
+		own := c.getPrimaryHost().getNode().getStatus().Copy
+		c.require(own.PolicyStart.Position < own.Saved.Position, "the window starts at %+v, and the log ends at %+v", own.PolicyStart, own.Saved)
+	})
+}
+
 // The snapshot does not fit beside the log that the trim releases.
 func TestFullStandbyAppliesATrimThatItHasNotReached(t *testing.T) {
 	runScenario(t, func(p *parameters) { keepHistory(p); forbidRemoteSync(p) }, func(c *scenario) {

@@ -72,7 +72,8 @@ func (n *Node) adoptConfiguration(now time.Time, offered *topology.View) bool {
 		n.keeper.DropPositions()
 	}
 	if previous == nil || next.AbandonsLogOf(previous) {
-		n.requireVerifiedPrefix()                                      // What this node knows as saved may have been given up.
+		n.requireVerifiedPrefix() // What this node knows as saved may have been given up.
+		n.follower.primarySaved = ids.Point{}
 		defer func() { n.follower.freshness = readview.Freshness{} }() // After a step-down, which sets it.
 	}
 	n.reviewAppliedOffsets()

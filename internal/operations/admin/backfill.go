@@ -223,7 +223,29 @@ func (p planner) describeSurvivingHistory(end ids.Offset) {
 
 // findMissingAfterOverride returns the records before the end of appointee's log that must be kept, and that no reachable holder has.
 func (s *Status) findMissingAfterOverride(appointee ids.MemberID) []topology.OffsetRange {
-	return topology.ListOffsetRanges(s.getReports().NewCoverage(appointee).FindMissing(func(*topology.Member) bool { return true }))
+	missing := topology.ListOffsetRanges(s.getReports().NewCoverage(appointee).FindMissing(func(*topology.Member) bool { return true }))
+	if released, isFound := s.findReleasedByRevertedTrim(appointee); isFound && !includesRanges(missing, []topology.OffsetRange{released}) {
+		missing = slices.Insert(missing, 0, released)
+	}
+	return missing
+}
+
+// findReleasedByRevertedTrim returns the records that the override untrims, and that a standby short of space has released early.
+func (s *Status) findReleasedByRevertedTrim(appointee ids.MemberID) (released topology.OffsetRange, isFound bool) {
+	configuration, node := s.Configuration, s.getReports().Nodes[appointee]
+	if node == nil || !node.Report.Applied.IsKnown || !configuration.Policy.History.UntilTrim {
+		return released, false
+	}
+	first := max(node.Report.Applied.Trim, configuration.ForcedTrimOffset)
+	if unowed, isUnowed := configuration.GetAbandonedRanges().FindOffset(first); isUnowed {
+		first = unowed.End.Offset
+	}
+	parts := s.listCoverage(first, min(configuration.TrimOffset, node.Report.End.Offset), appointee)
+	if len(parts) == 0 || len(parts[0].holders) > 0 {
+		return released, false
+	}
+	_, isArchived := s.findArchivedRanges().FindOffset(first)
+	return parts[0].OffsetRange, !isArchived
 }
 
 func (p planner) isInDamagedSegments(member ids.MemberID, offsets topology.OffsetRange) bool {
