@@ -39,7 +39,8 @@ A power cut is such an outage, and Patroni then starts the old primary as a stan
 That standby has replayed all WAL that it wrote, so the fence scans it: no change of the catalog, and no commit after a shutdown checkpoint.
 I found no query that tells it from a restarted replica at its address. Its slot would, but Patroni 3.0.2 drops that. `limits.md` lists this.
 
-I also planned to set the mark when a receiver sees "starting up". But a server whose disk has failed answers that just before it exits for good, and that failover must be unattended.
+A receiver or a fence also sets the mark if the server answers and cannot be checked, as after a restart with `max_wal_senders = 0`. Otherwise stopping that server would turn a refusal into a pass.
+I planned to set it too when a receiver sees "starting up". But a server whose disk has failed answers that just before it exits for good, and that failover must be unattended.
 
 ## A second fence
 

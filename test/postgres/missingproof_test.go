@@ -184,3 +184,27 @@ func TestPostgresFenceJudgesTheReplicaByTheAttachedName(t *testing.T) {
 	standby.awaitCondition("pg_is_in_recovery()")
 	f.cluster.MustRun("", "postgres", "fence", "--dsn", standby.dsn)
 }
+
+func TestPostgresServerThatRefusedItsCheckGainsNoProofByItsLoss(t *testing.T) {
+	t.Parallel()
+	for _, checker := range []string{"receiver", "fence"} {
+		t.Run(checker, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			primary, receiver := f.startPrimary()
+			if primary.stop(syscall.SIGQUIT); checker == "fence" {
+				receiver.stop(syscall.SIGKILL)
+			}
+			primary = primary.restart("primary", synchronousSetting, "max_wal_senders=0") // No COMMIT waits then.
+			primary.execute("INSERT INTO commits VALUES (1)")
+			if checker == "fence" {
+				f.expectStatus(3, "could check", "", "postgres", "fence")
+			}
+			f.awaitStoredText(`"exceptions":["unobserved"]`)
+			primary.stop(syscall.SIGQUIT)
+			receiver.stop(syscall.SIGKILL)
+			f.awaitCheck(2, "no receiver is running")
+			f.expectStatus(3, "while it refused the checks", "", "postgres", "fence")
+		})
+	}
+}

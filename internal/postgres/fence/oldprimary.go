@@ -37,6 +37,8 @@ type assessment struct {
 	isUndecided bool
 	// needsReceiver is true if this process could not check the server, and a running receiver has not yet reported on it.
 	needsReceiver bool
+	// hasFailedProbe is true if the server has answered this process as a running one, and nothing could check it.
+	hasFailedProbe bool
 	// hasEnded is true if the server's timeline has ended in the log.
 	hasEnded bool
 	// hasAnswered is true if a receiver or this process has just logged in to the server.
@@ -99,8 +101,10 @@ func (s *assessor) assessOldPrimary(ctx context.Context) (*assessment, error) {
 		if result.needsReceiver && time.Now().Before(receiverDeadline) {
 			continue
 		} else if elapsed > undecidedTimeout || !result.isUndecided && elapsed >= s.getReportTimeout(result) {
-			s.previous = result
-			return result, nil
+			if err := result.storeFailedProbe(ctx, s.logClient); !errors.Is(err, client.ErrConflict) {
+				s.previous = result
+				return result, err
+			}
 		}
 	}
 }
@@ -185,6 +189,14 @@ func (a *assessment) storeProbes(ctx context.Context, logClient *client.Client, 
 	return nil
 }
 
+// storeFailedProbe keeps a later fence from passing merely because the server has gone silent.
+func (a *assessment) storeFailedProbe(ctx context.Context, logClient *client.Client) error {
+	if !a.hasFailedProbe {
+		return nil
+	}
+	return a.view.AppendUnobserved(ctx, logview.RemoteLog{Client: logClient}, a.stored)
+}
+
 // addDetachedFindings applies while no receiver can check the server on request.
 func (a *assessment) addDetachedFindings(ctx context.Context, probe commitcheck.Probe) {
 	stored := a.stored
@@ -214,10 +226,11 @@ func (a *assessment) findMissingProof(probe commitcheck.Probe, isUnobserved bool
 	case isStopping && !a.hasEnded:
 		return host + " is shutting down, and the log lacks its last checkpoint", true
 	case probe.Err != nil && !isStopping && (probe.IsSource && !pgserver.IsLoginRefused(probe.Err) || !slices.Contains(a.CheckedHosts, host)):
-		a.needsReceiver = a.UnverifiedReason == "" && len(a.ListedHosts) > 0
+		a.needsReceiver, a.hasFailedProbe = a.UnverifiedReason == "" && len(a.ListedHosts) > 0, !pgserver.IsRecovering(probe.Err)
 		return fmt.Sprintf("neither a receiver nor this command could check that the commits of %s wait for the log: %v", host, probe.Err), true
 	case isUnobserved:
-		return host + " cannot be checked, and may have been restarted with other settings during an outage of the log", false
+		return host + " cannot be checked, and may have been restarted with other settings during an outage of the log, " +
+			"or while it refused the checks", false
 	case a.hasEnded:
 		return "", false
 	case a.stored.IsUnverified:

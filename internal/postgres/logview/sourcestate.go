@@ -139,6 +139,15 @@ func (a *View) AppendSourceState(ctx context.Context, log ReceiverLog, state Sou
 	return cmp.Or(appends.Close(), err)
 }
 
+// AppendUnobserved is AppendSourceState for state with the mark of MarkUnobserved, unless it has that already.
+func (a *View) AppendUnobserved(ctx context.Context, log ReceiverLog, state SourceState) error {
+	previous := state.EncodeJSON()
+	if state.MarkUnobserved(); state.EncodeJSON() == previous {
+		return nil
+	}
+	return a.AppendSourceState(ctx, log, state)
+}
+
 // ReadSourceState returns the state at the log's end, and the encoded state of its last section. Each is zero if it was never stored.
 // If that record is out of reach, the state is unverified, and so is each open connection.
 func (a *View) ReadSourceState(ctx context.Context) (state SourceState, sectionState string, err error) {

@@ -77,6 +77,7 @@ type receiver struct {
 	invalidatedAt string
 	// rivalStart is where the timeline of a server began that was open while another receiver streamed.
 	rivalStart walformat.Position
+	refusal    refusalPeriod
 	// unsavedScan is the progress through the WAL of a refused source.
 	unsavedScan commitcheck.UnsavedScan
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
@@ -184,6 +185,7 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []pgserver.Host)
 				status.RefusingHosts, status.StoppingHosts = listRefusingHosts(failures, hosts)
 				status.CheckedHosts = listCheckedHosts(failures, hosts)
 			})
+			r.storeRefusal(ctx, failures, hosts)
 			return failures
 		}
 		source := &pgserver.Server{Conn: conn, Host: hosts[index], OtherHosts: slices.Concat(hosts[:index], hosts[index+1:])}
@@ -240,7 +242,7 @@ func (r *receiver) runSession(ctx context.Context, source *pgserver.Server) erro
 	if err != nil {
 		return err
 	}
-	source.IsAccepted = true
+	source.IsAccepted, r.refusal = true, refusalPeriod{}
 	watcher := r.newSettingsWatcher(source, start, current, state)
 	if state.StartedAt == "" || source.HasMovedFrom(lastHost) {
 		watcher.checkNewServer(setupCtx)
@@ -347,7 +349,10 @@ func (r *receiver) findStartIn(
 		if resumed.StoredState, resumed.SectionState = cmp.Or(a.TailState, sectionState), sectionState; source.Flushed.Timeline > a.Last.Timeline {
 			// After a point-in-time recovery, the server lacks the later changes.
 			changes := slices.DeleteFunc(state.Changes, func(change walformat.CatalogChange) bool { return change.LSN >= resumed.Next.LSN })
-			state = logview.SourceState{Defaults: state.Defaults, Changes: changes}
+			isUnobserved := state.TakeUnobserved()
+			if state = (logview.SourceState{Defaults: state.Defaults, Changes: changes}); isUnobserved {
+				state.MarkUnobserved()
+			}
 		}
 	}
 	isSlotInvalidated := r.invalidatedAt == dsn.GetAddress(source.Conn)

@@ -2,14 +2,11 @@ package receiver
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
-	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres/logview"
-	"github.com/epochlog/epochlog/internal/postgres/walformat"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -64,28 +61,9 @@ func recordOutage(ctx context.Context, replica Replica) {
 		attemptCtx, cancel := context.WithTimeout(ctx, logview.SetupTimeout)
 		if bounds, err := log.GetBounds(attemptCtx); err == nil {
 			_ = replica.RecordOutage(func(firstStoredOffset ids.Offset) error { // The loop repeats it.
-				return markUnobserved(attemptCtx, log, bounds, firstStoredOffset)
+				return markUnobserved(attemptCtx, log, bounds, firstStoredOffset, func(string) bool { return true })
 			})
 		}
 		cancel()
 	}
-}
-
-// markUnobserved succeeds without an append for a log in which no fence would find a state either.
-func markUnobserved(ctx context.Context, log logview.ReceiverLog, bounds client.Bounds, firstStoredOffset ids.Offset) error {
-	view, err := logview.OpenSuffix(ctx, log, bounds, firstStoredOffset)
-	var state logview.SourceState
-	if err == nil || errors.Is(err, logview.ErrNoWholeSection) {
-		state, _, err = view.ReadSourceState(ctx)
-	}
-	if errors.Is(err, logview.ErrEmptyLog) || errors.Is(err, walformat.ErrMismatch) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	previous := state.EncodeJSON()
-	if state.MarkUnobserved(); state.EncodeJSON() == previous {
-		return nil
-	}
-	return view.AppendSourceState(ctx, log, state)
 }
