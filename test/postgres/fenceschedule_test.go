@@ -73,7 +73,7 @@ func TestPostgresSeededFailovers(t *testing.T) {
 				}
 			}
 			t.Logf("%d commits survived %d failovers, of which %d needed a correction", len(r.pool.listCommitted()), *fenceRoundCount, refusalCount)
-			require.Equal(t, "the last timeline", r.cluster.GetStatus().Database.Timeline, uint32(1+*fenceRoundCount))
+			r.awaitDatabase("on a timeline for each failover", func(database *admin.DatabaseStatus) bool { return int(database.Timeline) == 1+*fenceRoundCount })
 		})
 	}
 }

@@ -58,7 +58,10 @@ func startStartingServer(t *testing.T) string {
 				_, _ = conn.Write([]byte("N"))
 				_, _ = backend.ReceiveStartupMessage()
 			}
-			backend.Send(&pgproto3.ErrorResponse{Severity: "FATAL", Code: "57P03", Message: "the database system is starting up"})
+			backend.Send(&pgproto3.ErrorResponse{
+				Severity: "FATAL", Code: "57P03", Message: "the database system is not yet accepting connections",
+				Detail: "Consistent recovery state has not been yet reached.",
+			})
 			_ = backend.Flush()
 			conn.Close()
 		}
@@ -75,7 +78,7 @@ func TestPostgresFenceTrustsNoPinOfAServerThatIsStarting(t *testing.T) {
 	receiver.stop(syscall.SIGKILL)
 	primary.stop(syscall.SIGQUIT)
 	link.target.Store(new(startStartingServer(t)))
-	f.expectStatus(3, "is starting up", "", "postgres", "fence")
+	f.expectStatus(3, "not yet accepting connections", "", "postgres", "fence")
 }
 
 func TestPostgresFenceWaitsForAReceiverToReconnect(t *testing.T) {
@@ -207,4 +210,22 @@ func TestPostgresServerThatRefusedItsCheckGainsNoProofByItsLoss(t *testing.T) {
 			f.expectStatus(3, "while it refused the checks", "", "postgres", "fence")
 		})
 	}
+}
+
+func TestPostgresPromotionOfAStandbyOnAnotherBranchIsCanceled(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("second", "--wal-method=stream")
+	f.writeFile("second/standby.signal", "")
+	second := f.startServer("second", keepWALSetting)
+	second.awaitCondition("pg_is_in_recovery()")
+	second.execute("SELECT pg_promote()")
+	third := f.startStandby(second, "third", "")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	// The other branch grows beyond the log's end.
+	second.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 4 << 20))")
+	third.awaitCondition("pg_last_wal_replay_lsn() > '" + primary.getValue("SELECT pg_current_wal_insert_lsn()::text") + "'")
+	f.run("pg_ctl", "promote", "--no-wait", "--pgdata", "third")
+	third.expectFailure("the promotion is canceled")
 }

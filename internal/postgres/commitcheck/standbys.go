@@ -24,6 +24,17 @@ WHERE pid <> pg_catalog.pg_backend_pid() AND (r.state IS NULL OR r.state <> 'sta
 func ListStandbyExceptions(
 	ctx context.Context, server *pgserver.Server, standbyNames, receiverName string, receiverPID uint32,
 ) ([]wire.AsyncException, error) {
+	// The two views are read at different moments, so a receiver whose stream starts or ends may show once with another command.
+	exceptions, err := readStandbyExceptions(ctx, server, standbyNames, receiverName, receiverPID)
+	if len(exceptions) == 0 || err != nil {
+		return exceptions, err
+	}
+	return readStandbyExceptions(ctx, server, standbyNames, receiverName, receiverPID)
+}
+
+func readStandbyExceptions(
+	ctx context.Context, server *pgserver.Server, standbyNames, receiverName string, receiverPID uint32,
+) ([]wire.AsyncException, error) {
 	rows, err := server.QueryRows(ctx, standbysQuery)
 	var connectedNames, slots []string
 	for _, row := range rows {

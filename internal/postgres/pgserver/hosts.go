@@ -55,18 +55,16 @@ func (e HostErrors) SetRejection(index int, host Host, err error) {
 }
 
 // IsShuttingDown errs toward true for a translated message, since a server that is starting has the same SQLSTATE.
-func IsShuttingDown(err error) bool { return isUnavailablePrimary(err) && !IsRecovering(err) }
-
-// IsRecovering reports whether err is the answer of a server that is starting or recovers from a crash, and may then be a primary.
-func IsRecovering(err error) bool {
-	answer, _ := errors.AsType[*pgconn.PgError](err)
-	return isUnavailablePrimary(err) && (strings.Contains(answer.Message, "is starting up") || strings.Contains(answer.Message, "is in recovery mode"))
+func IsShuttingDown(err error) bool {
+	return HasSQLState(err, StateCannotConnectNow) && !IsRecovering(err)
 }
 
-// isUnavailablePrimary reports whether a server accepts no connection now. The answer of a standby has a detail.
-func isUnavailablePrimary(err error) bool {
+// IsRecovering reports whether err is the answer of a server that is starting or replays WAL. A primary's crash recovery answers
+// as a standby does that takes no connections yet, with a detail.
+func IsRecovering(err error) bool {
 	answer, _ := errors.AsType[*pgconn.PgError](err)
-	return HasSQLState(err, StateCannotConnectNow) && answer.Detail == ""
+	return HasSQLState(err, StateCannotConnectNow) &&
+		(answer.Detail != "" || strings.Contains(answer.Message, "is starting up") || strings.Contains(answer.Message, "is in recovery mode"))
 }
 
 // IdentifyHost is FormatHost, with this machine's name if the address means another server on each machine.

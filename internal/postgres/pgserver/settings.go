@@ -153,7 +153,7 @@ func IsStandbyRequired(standbyNames, name string) bool {
 // Any answer is, such as a TLS alert, unless it says that the server is a standby, or ends an open connection.
 func MayBePrimary(err error) bool {
 	if HasSQLState(err, ClassShutdown) {
-		return isUnavailablePrimary(err)
+		return HasSQLState(err, StateCannotConnectNow)
 	}
 	return !errors.Is(err, dsn.ErrStandbyServer) && !dsn.IsUnanswered(err)
 }

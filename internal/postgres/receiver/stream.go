@@ -161,6 +161,8 @@ func (s *stream) endStream(cause error) {
 	defer s.mutex.Unlock()
 	if s.logFailure.CompareAndSwap(nil, &logview.LogError{Err: cause}) {
 		s.cancelAppends()
+		// The walsender would keep its position, and look like a second standby while it later sends WAL for a comparison.
+		s.sendMessage(time.Now(), pgserver.NewStatusUpdate(0, 0, time.Now(), false))
 		s.sendMessage(time.Now(), &pgproto3.CopyDone{})
 		_ = s.conn.SetReadDeadline(time.Now().Add(endTimeout)) // If it fails, so does the read.
 	}

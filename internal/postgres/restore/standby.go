@@ -218,7 +218,31 @@ func checkReplayedLog(ctx context.Context, logClient *client.Client, options Opt
 	} else if err != nil {
 		return fmt.Errorf("it may lack commits, since the log cannot be read: %w", err)
 	}
-	return checkReplayed(ctx, a, walformat.Position{Timeline: parent, LSN: replayedLSN}, a.Last.Timeline, pageBytes)
+	end, err := findEndOnTimeline(options.DataDirectory, walformat.Position{Timeline: parent, LSN: replayedLSN}, a.Last.Timeline)
+	if err != nil {
+		return err
+	}
+	return checkReplayed(ctx, a, end, a.Last.Timeline, pageBytes)
+}
+
+// findEndOnTimeline returns end, or if that is on a later timeline, the position at which the server's history left timeline.
+func findEndOnTimeline(directory string, end walformat.Position, timeline walformat.Timeline) (walformat.Position, error) {
+	if end.Timeline <= timeline {
+		return end, nil
+	}
+	content, err := os.ReadFile(filepath.Join(directory, datadir.WALDirectory, walformat.FormatHistoryName(end.Timeline)))
+	if err != nil {
+		return end, err
+	}
+	history, err := walformat.ParseHistory(end.Timeline, content)
+	if err != nil {
+		return end, err
+	}
+	index := history.Find(timeline)
+	if index < 0 {
+		return end, fmt.Errorf("its timeline %d does not descend from the log's timeline %d", end.Timeline, timeline)
+	}
+	return walformat.Position{Timeline: timeline, LSN: min(end.LSN, history[index].End)}, nil
 }
 
 // checkReplayed fails if a server's recovery ended before timeline, or before a whole record that the archive has of it.
