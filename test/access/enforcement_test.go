@@ -109,9 +109,9 @@ func TestCertificateGetsNoMoreThanItsRoleAndGrantsState(t *testing.T) {
 
 	operator.expectSuccess("log create oncology --replicas main=2 --wait")
 	drained := cluster.ForLog("oncology").AwaitHealthy().Primary
-	operator.run("drain " + drained + " --yes --timeout 1ms")
 	reader := newUser(t, cluster, pki.RoleReader, "reports")
 	clustertest.WaitUntil(t, func() error {
+		operator.run("drain " + drained + " --yes --timeout 1ms") // It is refused while the node is slow to answer.
 		if _, body := operator.sendRequest(http.MethodGet, drained, "/v1/process"); !strings.Contains(body, "in log oncology, ") {
 			return fmt.Errorf("the drain of %s is not blocked by the log oncology: %s", drained, body)
 		}
@@ -122,7 +122,7 @@ func TestCertificateGetsNoMoreThanItsRoleAndGrantsState(t *testing.T) {
 	}
 
 	removed := openProcess(t, cluster, "witness-3")
-	operator.expectSuccess("witness remove witness-3 --yes")
+	cluster.MustRunWhenReachable("witness", "remove", "witness-3", "--yes")
 	clustertest.WaitUntil(t, func() error {
 		if status, body := removed.sendRequest(http.MethodGet, "main-1", "/v1/logs/missing/writer-fence/cursor?epoch=1"); status != http.StatusForbidden {
 			return fmt.Errorf("a removed witness gets status %d, expected 403: %s", status, body)
