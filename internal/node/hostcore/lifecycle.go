@@ -122,7 +122,7 @@ func (c *Core) startJob() {
 		case s.removal != nil:
 			job.deletions = append(job.deletions, deletion{log: s.log})
 			c.pastRemovals.add(s.removal.Removal, job.removals)
-			if s.removal.IsDeleted && s.record != nil && s.record.Archive.ID != "" {
+			if s.removal.IsDeleted && s.record != nil && (s.record.Archive.ID != "" || len(s.record.Archive.Ancestors) > 0) {
 				job.ArchiveDeletions = append(job.ArchiveDeletions, archive.NewDeletion(s.record, s.removal.Epoch))
 			}
 		case s.replica == nil:

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -139,4 +140,24 @@ func TestPurgeSparesALogThatIsLiveAgainSinceThePlan(t *testing.T) {
 	f.audit(uploader)
 	require.ErrorContains(t, purge.Execute(t.Context()), "no record that log orders (ID 7) was deleted")
 	require.NoError(t, readAll(t, f.getArchivedLog(), 0, 6))
+}
+
+func TestClusterOfNamedLogsIsFoundAmongManyDirectories(t *testing.T) {
+	store := new(MemoryStore)
+	newNamedFixture(t, store, 7, "orders")
+	for index := range (maxRootListings + 1) * firstPageEntries {
+		require.NoError(t, createObject(t.Context(), store, fmt.Sprint("another-", index, "/object"), nil))
+	}
+	_, err := ReadSnapshot(t.Context(), store, Selector{ID: 7})
+	require.NoError(t, err)
+}
+
+func TestDeletionOfALogWithoutObjectsIsRecordedInItsClustersStore(t *testing.T) {
+	store, deletion := new(MemoryStore), Deletion{Cluster: "cluster", Log: 8, Epoch: 3, Description: Description{Name: "inherited"}}
+	require.ErrorIs(t, deletion.Record(t.Context(), store), ErrWrongStore)
+	newNamedFixture(t, store, 7, "orders")
+	require.NoError(t, deletion.Record(t.Context(), store))
+	cluster, err := ReadCluster(t.Context(), store, "cluster")
+	require.NoError(t, err)
+	require.Equal(t, "whether the log is deleted", cluster.FindLog(8).Entry.IsDeleted, true)
 }

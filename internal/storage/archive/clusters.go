@@ -24,7 +24,8 @@ const (
 	maxConcurrentSnapshots = 16
 )
 
-var clusterKeyPattern = regexp.MustCompile(`^(?:` + identityDirectory + `/([\w-]+)\.json$|([\w-]+)/(?:log-\d+|` + catalogDirectory + `)/)`)
+var clusterKeyPattern = regexp.MustCompile(
+	`^(?:(?:` + identityDirectory + `|` + proposalDirectory + `)/([\w-]+)\.json$|([\w-]+)/(?:log-\d+|` + catalogDirectory + `)/)`)
 
 // listClusters also finds those whose identity is lost.
 func listClusters(ctx context.Context, store Store) ([]ids.ClusterID, error) {
@@ -34,9 +35,11 @@ func listClusters(ctx context.Context, store Store) ([]ids.ClusterID, error) {
 			clusters[ids.ClusterID(match[1]+match[2])] = true
 		}
 	}
-	for entry, err := range listEntries(ctx, store, identityDirectory, "") {
-		if addEntry(entry); err != nil {
-			return nil, err
+	for _, directory := range []string{identityDirectory, proposalDirectory} { // Only the latter has one whose `default` is elsewhere.
+		for entry, err := range listEntries(ctx, store, directory, "") {
+			if addEntry(entry); err != nil {
+				return nil, err
+			}
 		}
 	}
 	after := ""

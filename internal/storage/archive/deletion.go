@@ -23,9 +23,9 @@ func NewDeletion(record *topology.Configuration, epoch ids.Epoch) Deletion {
 	return Deletion{record.Policy.Archive.URL, record.Cluster, record.Log, epoch, Describe(record)}
 }
 
-// Record stores the deletion, if store has an object of the log. Any number of nodes may do so.
+// Record stores the deletion, if store has an object of the cluster. A restored log may have none of its own yet. Any number of nodes may do so.
 func (d *Deletion) Record(ctx context.Context, store Store) error {
-	for _, directory := range []string{getCatalogDirectory(d.Cluster, d.Log), getLogDirectory(d.Cluster, d.Log)} {
+	for _, directory := range []string{getCatalogDirectory(d.Cluster, d.Log), string(d.Cluster)} {
 		if isFound, err := hasObjects(ctx, store, directory); err != nil {
 			return err
 		} else if isFound {

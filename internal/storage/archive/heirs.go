@@ -34,7 +34,9 @@ func (s *Snapshot) checkHeirsHaveStarted(ctx context.Context, started []*Cluster
 		if err != nil || !isHeir {
 			return err
 		}
-		if !slices.ContainsFunc(started, func(c *ClusterSnapshot) bool { return string(c.ID) == heir && len(c.listAncestors()) > 0 }) {
+		if !slices.ContainsFunc(started, func(c *ClusterSnapshot) bool {
+			return string(c.ID) == heir && (len(c.listAncestors()) > 0 || c.Logs[0].IsPurged())
+		}) {
 			return fmt.Errorf("cluster %s was restored from %s, and has yet to copy that log; if that cluster is gone, delete the object %s",
 				heir, s.GetCluster(), entry.Key)
 		}

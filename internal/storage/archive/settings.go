@@ -72,6 +72,7 @@ func loadSettings(path string) (Settings, error) {
 // parse names the line of an error, because the parser's message could quote a secret.
 func (s *Settings) parse(content []byte) error {
 	content = bytes.TrimPrefix(content, []byte("\uFEFF")) // Some editors add a byte order mark.
+	s.Version = settingsFormatVersion                     // As in the other files, the key is optional.
 	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(s)
 	if unknown, found := errors.AsType[*toml.StrictMissingError](err); found {
 		line, _ := unknown.Errors[0].Position()

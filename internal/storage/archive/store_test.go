@@ -375,7 +375,8 @@ func TestErrorsRepeatNoSecret(t *testing.T) {
 func TestSettingsErrorNamesItsCause(t *testing.T) {
 	const valid = "version = 1\r\nendpoint = \"http://127.0.0.1:1\"\r\naccess_key_id = \"a\"\r\nsecret_access_key = \"b\"\r\n"
 	for content, expected := range map[string]string{
-		"\uFEFF" + valid: "", valid + "regoin = \"a\"": "line 5 has an unknown key", valid + "region = a": "line 5 has a syntax error",
+		"\uFEFF" + valid: "", strings.TrimPrefix(valid, "version = 1"): "",
+		valid + "regoin = \"a\"": "line 5 has an unknown key", valid + "region = a": "line 5 has a syntax error",
 		"\xff\xfev\x00": "not UTF-8", strings.Replace(valid, "1", "2", 1): "version is 2",
 	} {
 		path := filepath.Join(t.TempDir(), "archive.toml")
