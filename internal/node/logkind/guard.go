@@ -62,7 +62,7 @@ func (g *Guard) CheckWriter(committed, writerKind topology.LogKind, mayHoldWAL f
 	case !isReceiver || committed == topology.LogKindPostgres:
 		return nil
 	case kind == topology.LogKindRecords:
-		return wire.NewError(wire.CodeWrongKind, "the log holds records of other writers, and PostgreSQL WAL needs an empty log")
+		return wire.NewError(wire.CodeWrongKind, "the log holds records of other writers, or has a writer fence or a consumer, and PostgreSQL WAL needs an empty log")
 	default:
 		return wire.NewError(wire.CodeUnavailable, "the log's kind waits for a majority of the witnesses")
 	}

@@ -107,7 +107,7 @@ func (p *primary) mayBeDuplicate(request *Request) bool {
 func (p *primary) sequenceAppend(now time.Time, request *Request) {
 	nextOffset := p.sequencer.getNextOffset()
 	code, storedOffset, isDuplicate := p.sequencer.producers.ClassifyAppend(&request.Append)
-	switch kindRefusal := p.kindGuard.CheckWriter(p.node.GetConfiguration().LogKind, request.LogKind, p.mayHoldWAL); {
+	switch kindRefusal := p.kindGuard.CheckWriter(p.node.GetConfiguration().LogKind, request.LogKind, p.mayBecomeWAL); {
 	case isDuplicate && (request.ExpectedOffset == wire.AnyOffset || request.ExpectedOffset == storedOffset):
 		p.awaitSaved(request, storedOffset, admission.Ticket{})
 		p.resolveWaiters(now)

@@ -17,6 +17,12 @@ import (
 // maxConsumerWaiters bounds the requests that wait for the log to be saved.
 const maxConsumerWaiters = 2 * consumers.MaxCount
 
+// The first segment cannot end without a record. Until then, a log may have maxEmptyLogBytes, and bytesPerConsumer for each consumer.
+const (
+	maxEmptyLogBytes = 1 << 20
+	bytesPerConsumer = 1 << 10
+)
+
 // ErrEnablingConsumers refuses the creation of a log's first consumer, until topology.KindEnableConsumers has committed.
 var ErrEnablingConsumers = wire.NewError(wire.CodeUnavailable, "the log's first consumer waits for a majority of the witnesses")
 
@@ -122,7 +128,7 @@ func (p *primary) checkConsumerService(request *ConsumerRequest) *wire.Error {
 	configuration := p.node.GetConfiguration()
 	isQuery := request.Operation == ConsumerList || request.Operation == ConsumerResume
 	switch {
-	case configuration.LogKind == topology.LogKindPostgres && !isQuery && request.Operation != ConsumerDelete:
+	case cmp.Or(p.kindGuard.GetPendingKind(), configuration.LogKind) == topology.LogKindPostgres && !isQuery && request.Operation != ConsumerDelete:
 		return wire.NewError(wire.CodeWrongKind, "a log of PostgreSQL's WAL has no consumers; its backups and recovery_window decide what is kept")
 	case !p.hasSavedConsumers():
 		return cmp.Or(p.refusal, wire.NewError(wire.CodeUnavailable, "the start of term %d is not saved yet", p.term))
@@ -184,6 +190,9 @@ func (p *primary) createConsumer(now time.Time, request *ConsumerRequest, curren
 		replaced = &current
 	} else if len(p.sequencer.producers.Consumers.List()) >= consumers.MaxCount {
 		return next, wire.NewError(wire.CodeTooLarge, "the log has %d consumers, which is the limit; delete one first", consumers.MaxCount)
+	}
+	if limit := maxEmptyLogBytes + bytesPerConsumer*len(p.sequencer.producers.Consumers.List()); p.sequencer.getNextOffset() == 0 && p.getNextEntryPosition() > ids.Position(limit) {
+		return next, wire.NewError(wire.CodeTooLarge, "the log has over %d bytes of changes of consumers, which nothing releases before its first record; append a record first", limit)
 	}
 	if _, refusal = p.checkRevision(request, replaced); refusal != nil {
 		return next, refusal

@@ -23,6 +23,9 @@ func (p *primary) mayHoldWAL() bool {
 	return p.sequencer.getNextOffset() <= p.node.getUntrimmedOffset() && !p.node.GetConfiguration().WriterFence.IsSet
 }
 
+// mayBecomeWAL also requires that the log has no consumer, which could never commit and so would hold all WAL.
+func (p *primary) mayBecomeWAL() bool { return p.mayHoldWAL() && !p.hasConsumers() }
+
 // reviewLogKind runs package logkind.
 func (p *primary) reviewLogKind() {
 	node := p.node
