@@ -69,3 +69,21 @@ func ParseRecoveryStart(control []byte) (*RecoveryStart, error) {
 		CheckpointTime: time.Unix(int64(binary.NativeEndian.Uint64(checkpoint[timeOffset:])), 0),
 	}, nil
 }
+
+// ReadMinRecoveryPoint returns the position up to which the data files of a server in recovery may have changes, or zero.
+func ReadMinRecoveryPoint(directory string) (walformat.Position, error) {
+	// The checkpoint's time and three transaction IDs end its copy. unloggedLSN follows.
+	const bytesFromTime = 8 + 16 + 8
+	control, err := os.ReadFile(filepath.Join(directory, ControlPath))
+	if err != nil || len(control) < MinControlBytes {
+		return walformat.Position{}, IgnoreNotExist(err)
+	}
+	timeOffset, err := findCheckpointTimeOffset(binary.NativeEndian.Uint32(control[controlVersionOffset:]))
+	if err != nil {
+		return walformat.Position{}, err
+	}
+	point := control[ControlCheckpointOffset+timeOffset+bytesFromTime:]
+	return walformat.Position{
+		LSN: walformat.LSN(binary.NativeEndian.Uint64(point)), Timeline: walformat.Timeline(binary.NativeEndian.Uint32(point[8:])),
+	}, nil
+}

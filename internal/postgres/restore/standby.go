@@ -150,6 +150,7 @@ func restoreForStandby(ctx context.Context, logClient *client.Client, options Op
 
 // checkStandbyBranch withholds a segment that the log's timeline has left from a standby that is to follow that timeline.
 // PostgreSQL asks for one if its request for the history file has failed, and repeats that request after ErrNotFound.
+// It withholds all from a standby that has passed the branch, which would replay a later timeline's record if one starts at its own end.
 func checkStandbyBranch(directory string, name walformat.FileName, openArchive func() (*logview.View, error)) error {
 	if !name.IsSegment || !datadir.HasFile(directory, datadir.StandbySignalName) {
 		return nil
@@ -158,7 +159,14 @@ func checkStandbyBranch(directory string, name walformat.FileName, openArchive f
 		return nil //nolint:nilerr // The settings that cannot be read may name a timeline.
 	}
 	a, err := openArchive()
-	if err != nil || name.Timeline >= a.Last.Timeline {
+	if err != nil {
+		return err
+	}
+	reached, err := datadir.ReadMinRecoveryPoint(directory)
+	if index := a.History.Find(reached.Timeline); index >= 0 && reached.LSN > a.History[index].End {
+		return fmt.Errorf("this server has replayed up to %s, and the log left that timeline at %s, so it needs pg_rewind; until then each segment is %w",
+			reached, a.History[index].End, logview.ErrNotFound)
+	} else if err != nil || name.Timeline >= a.Last.Timeline {
 		return err
 	}
 	start, err := a.LocateSegment(name)
