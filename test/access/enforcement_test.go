@@ -98,7 +98,7 @@ func TestCertificateGetsNoMoreThanItsRoleAndGrantsState(t *testing.T) {
 	}
 	sensor.expectSuccess("consumer create own")
 	sensor.expectSuccess("consumer delete own")
-	operator.expectSuccess("access revoke sensor --rights read", "loses read,trim,fence")
+	operator.expectSuccess("access revoke sensor --rights read", "then has only append")
 	sensor.expectFailure("writer fence", "lacks the right fence")
 	sensor.expectSuccess("append")
 
