@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/retention"
@@ -15,6 +16,9 @@ import (
 
 // coverageSampleTicks is how many calls of observeDisturbances pass between two checks.
 const coverageSampleTicks = 25
+
+// maxAttachDelay is how long an undisturbed primary may take to replace its link to a process that has restarted.
+const maxAttachDelay = 500 * time.Millisecond
 
 // listConsumerClaims returns the hold of each saved consumer whose creation precedes end.
 func (s *logSimulation) listConsumerClaims(end ids.Position) (claims []claim) {
@@ -55,24 +59,44 @@ func omitSite(reports *retention.Reports, site string) *retention.Reports {
 	return remaining
 }
 
-// getReportedLog returns the saved log on the disks of the members that serve reads, and have had the time to report it.
-func (s *logSimulation) getReportedLog() (reported ids.RangeSet) {
-	for _, h := range s.listMemberHosts(s.getNewest()) {
-		if r := s.getReplica(h); r.isReachableSince(s.now-minReachableAge) && s.getNode(h).isReadable {
+// getReportedLog returns the saved log on the disks of the members that serve reads, if reports can know of it: they have
+// that member's own report, or its primary has had the time to pass that on.
+func (s *logSimulation) getReportedLog(reports *retention.Reports) (reported ids.RangeSet) {
+	for _, member := range s.getNewest().Members {
+		h := s.getMemberHost(member.ID)
+		r := s.getReplica(h)
+		if (reports.Nodes[member.ID] != nil || r.isReachableSince(s.now-minReachableAge)) && s.getNode(h).isReadable && s.getNode(h).isCheckable() {
 			reported = reported.Union(s.getCopy(h).Subtract(r.unreported))
 		}
 	}
 	return reported
 }
 
-// listSiteCopies returns the saved log of each site. That includes what a fault has destroyed, since nobody may know of that yet.
-func (s *logSimulation) listSiteCopies(configuration *topology.View) map[string]ids.RangeSet {
+// getBelievedCopy returns the saved log of h, with what a fault has destroyed unless that isKnown. A flipped bit never is.
+func (s *logSimulation) getBelievedCopy(h *host, isKnown bool) ids.RangeSet {
+	if isKnown {
+		return s.getStoredCopy(s.getDisk(h)).Union(s.getReplica(h).flippedSegments)
+	}
+	return s.getStoredCopy(s.getDisk(h)).Union(s.getReplica(h).destroyed)
+}
+
+// listSiteCopies returns the union of getBelievedCopy for each site.
+func (s *logSimulation) listSiteCopies(configuration *topology.View, isKnown func(*host) bool) map[string]ids.RangeSet {
 	copies := map[string]ids.RangeSet{}
 	for _, h := range s.listMemberHosts(configuration) {
-		site := formatSite(h.site)
-		copies[site] = copies[site].Union(s.getStoredCopy(s.getDisk(h))).Union(s.getReplica(h).destroyed)
+		copies[formatSite(h.site)] = copies[formatSite(h.site)].Union(s.getBelievedCopy(h, isKnown(h)))
 	}
 	return copies
+}
+
+// listReportedSiteCopies is listSiteCopies for an operator who has reports.
+func (s *logSimulation) listReportedSiteCopies(reports *retention.Reports) map[string]ids.RangeSet {
+	return s.listSiteCopies(s.getNewest(), func(h *host) bool { return reports.Nodes[s.findMember(h).ID] != nil })
+}
+
+// isKnownAtRemoval reports whether the primary has had the report of the present disk of h since the removal of leaving was requested.
+func (s *logSimulation) isKnownAtRemoval(h, leaving *host) bool {
+	return s.getReplica(h).isReachableSince(s.getReplica(leaving).removalRequestedAt.at - maxAttachDelay)
 }
 
 // checkSiteProtection requires that `policy set sync_sites` ends only once the loss of a site can lose no record that every member must keep.
@@ -85,8 +109,8 @@ func (s *logSimulation) checkSiteProtection(reports *retention.Reports) {
 		s.count("sync_sites waited for history")
 		return
 	}
-	common := s.selectCovered(s.getReportedLog(), s.listCommonClaims(newest)...)
-	inFewSites := topology.SelectUnderreplicated(common, slices.Collect(maps.Values(s.listSiteCopies(newest))), newest.Policy.SyncSites)
+	common := s.selectCovered(s.getReportedLog(reports), s.listCommonClaims(newest)...)
+	inFewSites := topology.SelectUnderreplicated(common, slices.Collect(maps.Values(s.listReportedSiteCopies(reports))), newest.Policy.SyncSites)
 	if first := s.findRecords(inFewSites); first != nil {
 		s.fail(checkSites, "the wait for sync_sites ends, and %+v is in fewer than %d sites", first.Start, newest.Policy.SyncSites)
 	}
@@ -101,8 +125,8 @@ func (s *logSimulation) checkMissingLog(subject string, reports *retention.Repor
 			end = max(end, node.Copy.Saved.Position)
 		}
 	}
-	lost := s.getReportedLog().Subtract(ids.NewSuffix(ids.Point{Position: end}))
-	for other, stored := range s.listSiteCopies(newest) {
+	lost := s.getReportedLog(reports).Subtract(ids.NewSuffix(ids.Point{Position: end}))
+	for other, stored := range s.listReportedSiteCopies(reports) {
 		if other != site {
 			lost = lost.Subtract(stored)
 		}

@@ -55,7 +55,7 @@ func (c *consumer) run() {
 		if _, exists := s.getNewestTimeline().consumers[c.name]; exists {
 			c.submit(n, replication.ConsumerRequest{Operation: replication.ConsumerDelete})
 		}
-	case s.isHealed, s.now < c.stoppedUntil && s.drawChance(0.9):
+	case s.isHealed, s.stopsConsumers && c.known != nil, s.now < c.stoppedUntil && s.drawChance(0.9):
 	case c.known == nil || s.drawChance(0.01):
 		settings := wire.ConsumerSettings{Reset: true, AtEnd: s.drawChance(0.2)}
 		if !settings.AtEnd && s.drawChance(0.3) {

@@ -51,6 +51,8 @@ type parameters struct {
 	minRecordBytes               int
 	maxRecordBytes               int
 	conditionalRate, cancelRate  float64
+	// stopsConsumers keeps each consumer from committing until the faults end.
+	stopsConsumers bool
 	// The load of each log alternates between busyDuration and a pause of idleDuration, unless that is 0.
 	busyDuration, idleDuration time.Duration
 	// closeRate is the chance that a writer becomes a new producer before a burst.

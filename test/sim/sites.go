@@ -123,7 +123,8 @@ func (s *logSimulation) checkCopySites(leaving *host, next *topology.View, windo
 	if next.Policy.SyncSites <= 1 {
 		return
 	}
-	inFewSites := topology.SelectUnderreplicated(window, slices.Collect(maps.Values(s.listSiteCopies(next))), next.Policy.SyncSites)
+	copies := s.listSiteCopies(next, func(h *host) bool { return s.isKnownAtRemoval(h, leaving) })
+	inFewSites := topology.SelectUnderreplicated(window, slices.Collect(maps.Values(copies)), next.Policy.SyncSites)
 	if last := s.findRecords(inFewSites); last != nil {
 		s.fail(checkSites, "%s is reachable, and leaves %+v in fewer than %d sites", leaving, last.Start, next.Policy.SyncSites)
 	}

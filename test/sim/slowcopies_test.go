@@ -39,7 +39,7 @@ func (s *simulation) runSeedWithSlowCopies() {
 	if chosen.consumerCount = stream.random.IntN(3); chosen.consumerCount == 0 || stream.drawChance(0.3) {
 		chosen.policy.History = topology.HistoryWindow{UntilTrim: true}
 	}
-	if stream.drawChance(0.2) {
+	if chosen.stopsConsumers = stream.drawChance(0.6); stream.drawChance(0.2) {
 		chosen.drawArchive(s.seed)
 	}
 	chosen.faultGap, chosen.milestoneFaultRate = max(chosen.faultGap, 3*time.Second), 0
