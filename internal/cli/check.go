@@ -31,8 +31,8 @@ placement, expiring certificates, filling disks and an outdated context file.
 It covers every log, unless --log or EPOCHLOG_LOG selects some.
 
 With --assume-lost, it says instead what would become of each log if that site were
-lost now: OK if all would continue, a warning if one would need an operator, and
-critical if one could take no writes.
+lost now: OK if all would continue, a warning if one would need an operator or lose
+records, and critical if one could take no writes.
 
 Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
 		Args: cobra.NoArgs,

@@ -62,9 +62,9 @@ var primaryGauges = newGaugeGroup(nil, []gauge[*wire.PrimaryStatus]{
 		func(s *wire.PrimaryStatus) float64 { return convertBool(s.IsAtMaxWriteRate) }},
 	{"primary_write_bytes_per_second", "Recent growth of the log.",
 		func(s *wire.PrimaryStatus) float64 { return float64(s.WriteBytesPerSecond) }},
-	{"history_unavailable_bytes", "Log that a history window covers, and that only an unreachable holder can have.",
+	{"history_unavailable_bytes", "Log that a history window or a consumer's hold covers, and that only an unreachable holder can have.",
 		func(s *wire.PrimaryStatus) float64 { return float64(s.Unavailable.CountBytes()) }},
-	{"history_lost_bytes", "Log that a history window covers and no holder has, until that is recorded as a loss.",
+	{"history_lost_bytes", "Log that a history window or a consumer's hold covers and no holder has, until that is recorded as a loss.",
 		func(s *wire.PrimaryStatus) float64 { return float64(s.Lost.CountBytes()) }},
 })
 
