@@ -60,11 +60,14 @@ func (s *logSimulation) checkEmptiedWindow(holder string, gone ids.RangeSet, h *
 	}
 }
 
+// maxAwaitedDisturbance is the 10 s for which the nodes wait for a silent member's verification, less the time to reconnect.
+const maxAwaitedDisturbance = 6 * time.Second
+
 // checkFlippedWindow requires that h reads the log that stays in its own window alone before the others release it. gone is
 // the part of that window whose last intact copy holder has released. The read need not see a bit that flips after the policy's window.
 func (s *logSimulation) checkFlippedWindow(holder string, gone ids.RangeSet, h *host, decidedIn ids.Epoch) {
 	r, member := s.getReplica(h), findMemberAt(s.getNewest(), h)
-	if member.History == nil || member.Retiring || s.hasLostHoldSince(h, decidedIn) || !r.isReachableSince(s.now-minReachableAge) {
+	if member.History == nil || member.Retiring || s.hasLostHoldSince(h, decidedIn) || r.disturbedTime > maxAwaitedDisturbance {
 		return
 	}
 	for _, flip := range s.getDisk(h).flips {
@@ -252,7 +255,7 @@ func (s *logSimulation) checkCopyCount(leaving *host, next *topology.View) {
 		if !findMemberAt(next, h).Retiring && s.getReplica(h).isReachableSince(s.now-minReachableAge) {
 			reachableCount++
 		}
-		copied := s.getStoredCopy(s.getDisk(h)).Union(s.getReplica(h).destroyed) // Nobody may know of that fault yet.
+		copied := s.getBelievedCopy(h, s.isKnownAtRemoval(h, leaving))
 		for count := len(uncopied) - 1; count > 0; count-- {
 			uncopied[count] = uncopied[count].Subtract(copied.Subtract(uncopied[count-1]))
 		}
@@ -273,14 +276,17 @@ func (r *replica) isReachableSince(since time.Duration) bool {
 	return r.isRunning() && max(r.process.startedAt, r.disturbedAt) < since
 }
 
+const disturbanceInterval = 20 * time.Millisecond
+
 // observeDisturbances notes the nodes that a fault may keep from answering.
 func (s *logSimulation) observeDisturbances() {
-	s.schedule(20*time.Millisecond, s.observeDisturbances)
+	s.schedule(disturbanceInterval, s.observeDisturbances)
 	isNetworkFaulty := len(s.cutCounts) > 0 || s.control != controlFaults{} || len(s.linkFaults) > 0
 	primary := s.getPrimaryHost()
 	for _, h := range s.hosts {
 		if h.kind == kindNode && (isNetworkFaulty || s.isDisturbed(h) || s.isDisturbed(primary)) {
 			s.getReplica(h).disturbedAt = s.now
+			s.getReplica(h).disturbedTime += disturbanceInterval
 		}
 	}
 	s.checkCoverage()

@@ -35,8 +35,8 @@ type replica struct {
 	admitted   ids.RangeSet
 	admittedIn ids.Epoch
 	admittedAt time.Duration
-	// disturbedAt is the last time at which a fault may have kept it from answering.
-	disturbedAt time.Duration
+	// disturbedAt is the last time at which a fault may have kept it from answering, and disturbedTime the sum of those periods.
+	disturbedAt, disturbedTime time.Duration
 	// wasShortOfSpace is true once its disk has come close to filling.
 	wasShortOfSpace bool
 	// removalRequestedAt and mayLoseHistory describe the latest request to remove it.
@@ -157,7 +157,7 @@ func (r *replica) recordFlip(flip bitFlip) {
 		flip.original, d.flips = d.flips[index].original, slices.Delete(slices.Clone(d.flips), index, index+1)
 	}
 	damaged := s.findDamagedSegment(flip) // It is nil for a segment without a saved batch.
-	flip.wasInPolicyWindow = damaged == nil || s.selectCovered(damaged, getPolicyClaim(s.getNewest())).GetFirst().Position == damaged.GetFirst().Position
+	flip.wasInPolicyWindow = s.findRecords(damaged.Subtract(s.selectCovered(damaged, getPolicyClaim(s.getNewest())))) == nil
 	if flip.value != flip.original { // A second flip of the same bit restores the byte.
 		d.flips = append(d.flips, flip)
 	}

@@ -45,5 +45,8 @@ func (s *simulation) runSeedWithSlowCopies() {
 	chosen.faultGap, chosen.milestoneFaultRate = max(chosen.faultGap, 3*time.Second), 0
 	chosen.operatorGap, chosen.faultsEndAt = 2*time.Second, max(chosen.faultsEndAt, 12*time.Second)
 	chosen.operatorActions = slices.Concat(slowCopyActions, selectElements(operatorActions, func(a action) bool { return a.name == "trim" }))
+	if stream.drawChance(0.3) { // The checks of a removal apply only while no fault hides a member.
+		chosen.faults, chosen.operatorActions, chosen.operatorGap = nil, slowCopyActions[:1], 5*time.Second
+	}
 	s.runPlan(drawPlan(s.seed, chosen))
 }
