@@ -35,8 +35,9 @@ func (s *logSimulation) listCommonClaims(configuration *topology.View) []claim {
 	return append(s.listConsumerClaims(ids.UnboundedPoint.Position), getPolicyClaim(configuration))
 }
 
+// checkCoverage applies to random runs. A scenario may change disks and objects without the ledger.
 func (s *logSimulation) checkCoverage() {
-	if s.coverageTickCount++; s.coverageTickCount%coverageSampleTicks != 0 || s.isDeleted() || s.getNewestTimeline().getTip() == nil {
+	if s.coverageTickCount++; s.coverageTickCount%coverageSampleTicks != 0 || s.plan == nil || s.isDeleted() || s.getNewestTimeline().getTip() == nil {
 		return
 	}
 	reports := s.collectReports()

@@ -50,3 +50,19 @@ func (s *simulation) runSeedWithSlowCopies() {
 	}
 	s.runPlan(drawPlan(s.seed, chosen))
 }
+
+// Otherwise the evidence for a removal, and every prediction, would omit the start of the window.
+func TestAppointeeMeasuresNoWindowFromTheEndThatWasGivenUp(t *testing.T) {
+	runScenario(t, func(p *parameters) { limitHolds(p); p.policy.MaxHoldBytes = 0 }, func(c *scenario) {
+		c.maxRecordBytes, c.n6.bytesPerSecond = 16<<10, 50<<10
+		c.waitFor("n6 knows that it lags", func() bool { return c.n6.getNode().getStatus().Lag.Bytes > 64<<10 })
+		others := c.listHosts(kindNode)[:5]
+		applyToEach(others, (*host).cutPower)
+		c.maxRecordBytes, c.n6.bytesPerSecond = 200, 0
+		c.runFor(5 * time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+		c.waitFor("n6 leads", func() bool { return c.n6.getNode().isPrimary })
+		status := c.n6.getNode().getStatus()
+		c.require(status.Copy.PolicyStart.Position < status.Report.End.Position, "the window starts at %+v, and the log ends at %+v", status.Copy.PolicyStart, status.Report.End)
+	})
+}

@@ -70,6 +70,7 @@ func (n *Node) adoptConfiguration(now time.Time, offered *topology.View) bool {
 	n.identity.ArchiveSuspects = n.archive.GetReport().Suspects // Another generation has none.
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.keeper.DropPositions()
+		n.follower.primarySaved = ids.Point{} // No window may be measured from an end that was given up.
 	}
 	if previous == nil || next.AbandonsLogOf(previous) {
 		n.requireVerifiedPrefix() // What this node knows as saved may have been given up.

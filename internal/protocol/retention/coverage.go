@@ -30,11 +30,6 @@ func (r *Reports) NewCoverage(appointee ids.MemberID) *Coverage {
 	if extent != nil {
 		c.archived = extent.Ranges
 	}
-	for _, member := range configuration.Members { // A busy node may miss one status request.
-		if view := r.findView(member.ID); view != nil && view.Connected && r.Nodes[member.ID] == nil {
-			copies = append(copies, view.Copy)
-		}
-	}
 	policyStart := ids.Point{Offset: configuration.TrimOffset}
 	for _, entry := range copies {
 		member := configuration.FindMember(entry.Member)
@@ -47,7 +42,7 @@ func (r *Reports) NewCoverage(appointee ids.MemberID) *Coverage {
 		case member.ID == appointee:
 			c.saved[member.ID] = entry.Ranges
 		default:
-			entry.IsCurrent = r.isCurrent(&entry)
+			entry.IsCurrent = entry.IsCurrent && slices.Contains(configuration.CommitSet, r.Nodes[member.ID].Report.Process)
 			c.saved[member.ID] = entry.GetSavedRanges()
 		}
 		if entry.Epoch >= max(member.LengthenedEpoch, ids.Epoch(configuration.ForcedTerm)) {
@@ -55,19 +50,19 @@ func (r *Reports) NewCoverage(appointee ids.MemberID) *Coverage {
 		}
 	}
 	c.Common = Claim{policyStart, r.findConsumerStart()}
+	for _, member := range configuration.Members {
+		// A busy node may miss one status request. It may have released any other log since the primary's view.
+		if view := r.findView(member.ID); view != nil && view.Connected && r.Nodes[member.ID] == nil && !view.Copy.IsSilent {
+			entry := view.Copy
+			entry.IsCurrent = view.InWaitSet && configuration.IsInCommitSet(member.ID)
+			c.saved[member.ID] = c.Common.Select(entry.GetSavedRanges())
+		}
+	}
 	c.Required = append(r.listMemberClaims(), c.Common...)
 	if extent != nil { // Without one, all archived log would seem to be missing.
 		c.Required = append(c.Required, r.findArchiveHold())
 	}
 	return c
-}
-
-// isCurrent reports whether entry is of a process that the newest commit set names.
-func (r *Reports) isCurrent(entry *topology.Copy) bool {
-	if node := r.Nodes[entry.Member]; node != nil {
-		return entry.IsCurrent && slices.Contains(r.Configuration.CommitSet, node.Report.Process)
-	}
-	return r.Configuration.IsInCommitSet(entry.Member) && r.findView(entry.Member).InWaitSet
 }
 
 // listMemberClaims returns the own windows of all members, and the holds of the standbys that answer.
