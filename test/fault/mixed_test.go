@@ -10,9 +10,9 @@ import (
 const largestRecordBytes = 16 << 20
 
 // runMixedEpisodes runs each episode once under records of every size and shared
-// clients, and expects checks of the given promises.
+// clients, and expects checks of the given promises. That load does not slow down with the
+// cluster, and needs about two cores, so its tests are not parallel.
 func runMixedEpisodes(t *testing.T, episodes []string, promises ...history.Promise) {
-	t.Parallel()
 	description := newTwoSiteTopology()
 	description.Policy.MaxRecordBytes, description.Policy.History.Bytes, description.Policy.SegmentBytes = largestRecordBytes, 2*largestRecordBytes, 1<<20
 	c := startClusterWithLoad(t, description, faults.Options{SharedWriters: 4000, MaxRecordBytes: largestRecordBytes})

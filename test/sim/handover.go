@@ -89,7 +89,9 @@ func (s *logSimulation) cancelDrains() {
 // needsDrainedNode reports whether a pending move may need a replica on a drained node, or a drained member in the commit set.
 func (s *logSimulation) needsDrainedNode() bool {
 	newest := s.getNewest()
-	isRetiring := func(member topology.Member) bool { return member.Retiring }
+	isRetiring := func(member topology.Member) bool {
+		return member.Retiring || s.getCluster().FindNode(member.Name).IsLeaving
+	}
 	if s.isDeleted() || !slices.ContainsFunc(newest.Members, isRetiring) && s.findMisplacement() == "" {
 		return false
 	}

@@ -48,6 +48,7 @@ func TestLossOfACutOffMemberIsRecordedAfterAWindowHasGrown(t *testing.T) {
 				c.n6.killProcess()
 				c.isLoadEnabled = true
 				c.writeHistory(128 << 10)
+				c.waitFor("only n6 has its first segment", func() bool { return c.haveRunningNodesReleased(c.getCopy(c.n6).GetFirst().Position) })
 				c.setPolicy("history_until_trim", "true")
 				c.runFor(time.Second)
 				c.requireCount("epoch: set_baseline", 1)
