@@ -25,10 +25,12 @@ Only the last was built.
   A member may skip trims, so that can be an earlier one than necessary; it is always a trim that the application made.
 - A trim still hides records at once on every node. That destroys nothing, and keeps `trim` linearizable.
 - The uploader keeps one pending trim in the same way, by offset, since a last checkpoint may never be archived.
+- With a window `until_trim`, the archive expires nothing beyond its recorded trim, unless the store is full.
+- A standby reports the consumers' hold and the absent log of its last justified release, so the plan of an override names what its appointee would need.
 
 ## What still releases early
 
-- A standby with under two segments, plus 4 s of writes, of free space. Without that it could never take the snapshot (`TestFullStandbyAppliesATrimThatItHasNotReached`).
+- A standby with under two segments of free space, plus its backlog or 4 s of writes, whichever is less. Without that it could never take the snapshot (`TestFullStandbyAppliesATrimThatItHasNotReached`).
   The plan of an override names that gap, and the baseline survives it, so the gap is recorded as a loss.
 - `trim --allow-history-loss` is not reverted: it is for records that must become unreadable.
 - A new or emptied member takes the trims before its first configuration for applied, since it never copies that log.
@@ -39,6 +41,14 @@ Only the last was built.
 - One more write of the metadata for each trim, on each standby outside the commit set.
 - An override may undo a trim that lost nothing, if that was committed in the last second or after the primary had died. The plan says so.
 - The delay works at cluster version 1, but the override reverts a trim only from version 2 on, since it needs the report.
+
+## What a model tester found in the first version
+
+| Find | Cause | Test |
+|---|---|---|
+| With `archive_age`, the archive expired the old state before it had the snapshot. | Only the record of the trim was delayed. | `provision.TestArchiveExpiresByATrimOnlyOnceItHasThePrecedingLog` |
+| A standby with room for four backlogs released early after a reconnection. | The jump of the saved position looked like a write rate. | `history.TestLaggingStandbyReleasesEarlyOnlyIfItsBacklogDoesNotFit` |
+| The plan of an override named no missing history for an incomplete appointee. | It used the newest trim and hold, which the override reverts. | `history.TestLaggingStandbyReportsTheHoldOfItsOwnLog`, `admin.TestRecoveryPlanNamesTheHistoryThatNoSurvivorHas` |
 
 ## Checks
 

@@ -69,6 +69,21 @@ func TestLongerWindowRestoresDroppedHolds(t *testing.T) {
 	})
 }
 
+func TestLongerWindowRestoresTheHoldOfAConsumerThatHasCommittedWithoutOne(t *testing.T) {
+	runScenario(t, func(p *parameters) { giveLongWindow(p); p.policy.MaxHoldBytes = 16 << 10 }, func(c *scenario) {
+		created := c.createStoppedConsumer()
+		c.waitFor("the hold is dropped", func() bool { return c.getNewest().ConsumerFloor > created.NextOffset+1 })
+		commit := wire.ConsumerCommit{ID: created.ID, Cursor: wire.Cursor{Offset: created.NextOffset, Term: created.Cursor.Term}}
+		committed := c.callConsumer(replication.ConsumerRequest{Operation: replication.ConsumerCommit, Commit: commit})
+		c.require(committed.Consumer.State == wire.ConsumerHoldDropped, "the commit gives %+v, refusal %v", committed.Consumer, committed.Refusal)
+		c.stopLoad()
+		c.setPolicy("history_until_trim", "true")
+		c.waitFor("the hold is restored", func() bool { return !c.getNewestTimeline().consumers[scenarioConsumer].IsHoldDropped })
+		c.isLoadEnabled = true
+		c.deleteConsumer()
+	})
+}
+
 func TestConsumerStartsInTheArchiveWithoutAHold(t *testing.T) {
 	runScenario(t, useArchiveForever, func(c *scenario) {
 		c.saveBytes(48 << 10)

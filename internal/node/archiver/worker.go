@@ -353,6 +353,9 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
 	task.KeyID, task.WriterFence = configuration.Policy.Archive.KeyID, configuration.WriterFence
+	task.KeepsUntilTrim = slices.ContainsFunc(configuration.ListWindows(), func(window topology.ScopedWindow) bool {
+		return window.UntilTrim && window.Scope == topology.ScopeTrimmed
+	})
 	task.ReleaseEpoch, task.Recheck = configuration.Archive.ReleaseEpoch, w.order.Recheck.Get()
 	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.
 		task.MaxAge = configuration.GetArchiveWindow().Age

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -93,14 +94,17 @@ func (k *Keeper) GetDirectory() *wire.Directory { return k.directory }
 
 // DescribeLastPlan returns the part of the directory that an operator needs if the primary is lost, or nil.
 func (k *Keeper) DescribeLastPlan() *wire.LastPlan {
-	if k.directory == nil {
+	directory := cmp.Or(k.releases.directory, k.directory) // An override to this node would lose the commits behind a later one.
+	if directory == nil {
 		return nil
 	}
-	return &wire.LastPlan{Epoch: k.directory.Epoch, Absent: k.directory.Absent, HeldOffset: k.directory.HeldOffset}
+	return &wire.LastPlan{Epoch: directory.Epoch, Absent: directory.Absent, HeldOffset: directory.HeldOffset}
 }
 
 // DropOrders is for a discard of the local log, to which the limits and the directory referred.
-func (k *Keeper) DropOrders() { k.limits, k.directory, k.releases.pending = wire.Limits{}, nil, nil }
+func (k *Keeper) DropOrders() {
+	k.limits, k.directory, k.releases = wire.Limits{}, nil, releaseState{applied: k.releases.applied}
+}
 
 // DropPositions is for an override, after which positions are used again. The archive's suspected
 // log stays, since it has no other record, and a range of the abandoned branch only costs a check.

@@ -118,6 +118,39 @@ func TestReleaseStopsAtTheEarliestClaim(t *testing.T) {
 	}
 }
 
+// limitedLog has little free space.
+type limitedLog struct {
+	fakeLog
+	freeBytes int64
+}
+
+func (l *limitedLog) GetFreeBytes() int64 { return l.freeBytes }
+
+func TestLaggingStandbyReleasesEarlyOnlyIfItsBacklogDoesNotFit(t *testing.T) {
+	for freeBytes, expected := range map[int64]ids.Offset{100_000: 0, 40_000: 700} {
+		r, log := newReplica(), &limitedLog{fakeLog{end: 1050}, freeBytes}
+		r.Progress = Progress{RequiredEnd: r.Saved.Position + 50_000, WriteBytesPerSecond: 50_000} // The backlog of a reconnection looks like one second's writes.
+		k := NewKeeper(r, log, &Stored{})
+		k.SetLimits(wire.Limits{Epoch: 5, KeepFrom: ids.UnboundedPoint.Position, PolicyFrom: ids.UnboundedPoint.Position})
+		if k.ReleaseLog(r); log.first != expected {
+			t.Errorf("with %d free bytes, the log starts at offset %d, expected %d", freeBytes, log.first, expected)
+		}
+	}
+}
+
+func TestLaggingStandbyReportsTheHoldOfItsOwnLog(t *testing.T) {
+	r := newReplica()
+	k := newKeeper(r, &fakeLog{end: 1050})
+	k.SetLimits(wire.Limits{Epoch: 5})
+	for _, step := range []struct{ held, requiredEnd, expected ids.Offset }{{100, 1000, 100}, {200, 1050, 200}, {900, 2000, 200}} {
+		k.SetDirectory(&wire.Directory{Epoch: 5, HeldOffset: &step.held})
+		r.Progress.RequiredEnd = makePoint(step.requiredEnd).Position
+		if k.ReleaseLog(r); *k.DescribeLastPlan().HeldOffset != step.expected {
+			t.Errorf("after %+v, the held offset is %d", step, *k.DescribeLastPlan().HeldOffset)
+		}
+	}
+}
+
 func TestNodeIsCompleteOnlyByThePrimarysWord(t *testing.T) {
 	offer := func(bounds ...ids.Offset) []wire.Source {
 		return []wire.Source{{Member: 2, Holding: wire.Holding{Ranges: makeRanges(bounds...)}}}

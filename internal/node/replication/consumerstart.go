@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/consumers"
@@ -93,4 +94,20 @@ func (p *primary) findHoldRestoration(now time.Time) (change topology.Change, is
 	}
 	p.isRestoringHolds = p.isRestoringHolds && isFound
 	return change, isFound
+}
+
+// restoreCommittedHolds is for the consumers whose own state says that they have no hold, which no floor changes.
+func (p *primary) restoreCommittedHolds(now time.Time) {
+	isDropped := func(consumer record.Consumer) bool { return consumer.IsHoldDropped }
+	if p.refusal != nil || !p.hasSavedConsumers() || !slices.ContainsFunc(p.sequencer.producers.Consumers.List(), isDropped) {
+		return
+	}
+	first := p.findFirstHoldable(now)
+	for _, consumer := range p.sequencer.producers.Consumers.List() {
+		if consumer.IsHoldDropped && consumer.NextOffset >= first && !p.sequencer.isBatchFull(p.node.getPolicy().SegmentBytes) {
+			p.node.Wake(now)
+			consumer.IsHoldDropped = false
+			p.sequencer.addConsumer(consumer)
+		}
+	}
 }

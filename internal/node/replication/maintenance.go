@@ -10,6 +10,7 @@ import (
 func (p *primary) runMaintenance(now time.Time) {
 	p.copyStart = p.findCopyStart()
 	p.reviewLogKind()
+	p.restoreCommittedHolds(now)
 	p.observeFaults(now)
 	change, found := p.findMaintenanceChange(now)
 	p.hasMaintenanceChange = found

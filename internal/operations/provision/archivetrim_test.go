@@ -11,6 +11,28 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
+func TestArchiveExpiresByATrimOnlyOnceItHasThePrecedingLog(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	store, log := &archive.MemoryStore{ReadClock: func() time.Time { return now }}, openHourlyLog(t, 10)
+	access := archive.Access{Lifetime: t.Context(), OpenStore: func(string) (archive.Store, error) { return store, nil }, GenerateID: func() string { return "id" }}
+	created, err := access.Open(&topology.Configuration{Cluster: "lost"}, "")
+	require.NoError(t, err)
+	uploader := archive.NewUploader(nil)
+	task := &archive.Task{
+		Branch: archive.Branch{Terms: log.GetState().Terms, Kind: topology.LogKindRecords}, AuditInterval: time.Second, ReadClock: time.Now,
+		NodeTrimOffset: 4, EndOffset: 8, KeepFrom: log.FindReleaseLimit(4), KeepsUntilTrim: true, MaxAge: time.Nanosecond,
+	}
+	for _, step := range []struct{ archivedEnd, first ids.Offset }{{7, 0}, {8, 4}} {
+		task.Saved = log.FindReleaseLimit(step.archivedEnd) + 1
+		for range 10 {
+			now = now.Add(time.Minute)
+			task.Now = now
+			require.NoError(t, uploader.Advance(t.Context(), created, log, task))
+		}
+		require.Equal(t, "the archive's first offset", uploader.GetExtent().First.Offset, step.first)
+	}
+}
+
 func TestRestoredClusterInheritsOnlyATrimWhoseLogIsArchived(t *testing.T) {
 	store, log, lost := new(archive.MemoryStore), openHourlyLog(t, 10), &topology.Configuration{Cluster: "lost"}
 	access := archive.Access{Lifetime: t.Context(), OpenStore: func(string) (archive.Store, error) { return store, nil }, GenerateID: func() string { return "id" }}

@@ -23,6 +23,8 @@ func (u *Uploader) getExpiryLimits(task *Task) expiryLimits {
 	limits := expiryLimits{topology.UnboundedOffset, min(task.KeepFrom, u.last.Start.Position)}
 	if task.ExpiresByBackups {
 		limits.offset = task.KeepOffset
+	} else if task.KeepsUntilTrim && !u.isStoreFull { // A full store could never take the log that justifies a later trim.
+		limits.offset = max(u.storedTrim, task.Branch.TrimOffset)
 	}
 	return limits
 }

@@ -50,6 +50,7 @@ func (u *Uploader) storeTrim(ctx context.Context, l *Log, _ Source, task *Task) 
 	if err != nil {
 		return err
 	}
+	u.storedTrim = previous.offset
 	// A pending trim is not replaced by a later one, or frequent trims would never be recorded.
 	pending, end := &u.pendingTrim, u.listed.GetEnd().Offset
 	if pending.forcedTerm != latest.forcedTerm || pending.offset <= previous.offset || latest.requiredEnd <= max(end, pending.requiredEnd) {
@@ -59,8 +60,11 @@ func (u *Uploader) storeTrim(ctx context.Context, l *Log, _ Source, task *Task) 
 	if next.offset == previous.offset || next.getKey(l) > previous.getKey(l) || next.offset > previous.offset && end < pending.requiredEnd {
 		return nil
 	}
-	if err = ignoreExisting(writeDocument(ctx, l.archive.store, next.getKey(l), struct{}{})); err == nil && previous != (trimRecord{}) {
+	if err = ignoreExisting(writeDocument(ctx, l.archive.store, next.getKey(l), struct{}{})); err != nil {
+		return err
+	}
+	if u.storedTrim = next.offset; previous != (trimRecord{}) {
 		_ = l.archive.store.Delete(ctx, previous.getKey(l)) // One that stays sorts later, and is never read.
 	}
-	return err
+	return nil
 }

@@ -52,6 +52,8 @@ type Task struct {
 	ReleaseEpoch  ids.Epoch
 	// NodeTrimOffset is a trim that the local log, which ends at EndOffset, justifies. Only that of Branch hides archived records.
 	NodeTrimOffset, EndOffset ids.Offset
+	// KeepsUntilTrim is true if a window is until_trim. A trim then allows an expiry only once the archive has recorded it.
+	KeepsUntilTrim bool
 	// WriterFence is that of the configuration.
 	WriterFence topology.WriterFence
 	// ForcedTerm is the last term that an override began, or 0.
@@ -108,6 +110,9 @@ type Uploader struct {
 	fenceEpoch     atomic.Uint64
 	// pendingTrim waits for the log that justifies it.
 	pendingTrim pendingTrim
+	// storedTrim is the offset of the store's last trim. isStoreFull is true once the current pass has met ErrFull.
+	storedTrim  ids.Offset
+	isStoreFull bool
 	// description is the last that was compared with the store, and catalogEntry the entry that has it, if any.
 	description  Description
 	catalogEntry CatalogEntry
@@ -188,13 +193,13 @@ func (u *Uploader) GetLossCount() uint64 { return u.lossCount.Load() }
 // Advance does a bounded part of each kind of work.
 func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task *Task) (err error) {
 	defer func() { u.isSurveyed = err == nil }()
-	ctx = u.observeProgress(ctx)
+	ctx, u.isStoreFull = u.observeProgress(ctx), false
 	l := a.GetLog(task.Branch.Terms)
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{
 		u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited, u.runRecheck,
 	} {
 		if err := step(ctx, l, source, task); err != nil {
-			if errors.Is(err, ErrFull) && u.audit.isStartKnown {
+			if u.isStoreFull = errors.Is(err, ErrFull); u.isStoreFull && u.audit.isStartKnown {
 				if u.isExpiryDue(task) || len(u.listDueRechecks(task)) > 0 {
 					_, _ = u.runRecheck(ctx, l, source, task), u.expireSegments(ctx, l, source, task) // They never fail.
 					u.publishExtent(source, task)
