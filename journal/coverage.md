@@ -36,3 +36,21 @@ Nothing here changes what `topology.Apply` computes. The holds enter the evidenc
 
 - I expected the prediction's ranges to match the disks by position. A window in bytes can start inside a batch, so the simulator compares offsets, which is what an operator sees.
 - Selecting a hold from "all log" and intersecting that later keeps the other set's offsets, so a hold inside the survivors' logs looked uncovered. Each part is selected by its own offsets.
+- The simulator's comparison then found three errors in the new code, each within a few hundred runs. A node's memory of a replaced archive counted as a copy.
+  The primary's view of a node that did not answer listed log that this node had released since. And [a window was measured from an end that an override had given up](bugs/bug-window-measured-from-abandoned-end.md).
+
+## What the random runs find
+
+Each fix was reverted alone, and `TestRandomFaultsWithSlowCopies` run from seed 1:
+
+| Reverted | First failing seed |
+|---|---|
+| The wait for `sync_sites` counts a lagging standby | 10 |
+| The coverage ignores consumers | 16 |
+| Plans and predictions name no missing history | 7 |
+| A removal ignores the consumers' hold | 22 |
+| Held log is not owed | 16 |
+| The archive expires held log | 12 |
+
+The seeds are from several stages of that sweep. At first it missed the first and the fourth: the checks counted all that a wiped disk once had as a copy, since "nobody may know of that fault yet".
+The release before a verification is found by its scenario only, not by 500 seeds of `TestSeeds`.

@@ -86,3 +86,13 @@ func TestRemovalWithoutAPrimaryGuardsTheHolds(t *testing.T) {
 		expectEqual(t, "whether the removal is refused for: "+name, test.isRefused, len(lost) > 0)
 	}
 }
+
+func TestPredictionCountsNoFormerArchive(t *testing.T) {
+	cluster, archived := newFakeCluster(t), ids.RangeSet{{End: savedPoint}}
+	keepOnlyLastSegment(cluster, "east-1", "east-2")
+	cluster.configuration.Archive.Generation = 2
+	cluster.processes["main-1"].Node.Primary.ArchiveCopy = &topology.Copy{Epoch: 1, Ranges: archived}
+	survivor := cluster.processes["east-1"].Node
+	survivor.Archive, survivor.ArchiveExtent = &wire.ArchiveReport{Generation: 1}, &wire.ArchiveExtent{Ranges: archived}
+	expectEqual(t, "the missing records", "offsets 9000000 to 9998999", topology.FormatRanges(predictLog(cluster.getStatus(), "main").MissingRanges))
+}

@@ -38,7 +38,7 @@ func (r *Reports) listAllCopies(subject ids.MemberID) (copies []topology.Copy) {
 			copies[len(copies)-1].IsSilent = true
 		}
 	}
-	if r.Primary != nil && r.Primary.ArchiveCopy != nil {
+	if r.Primary != nil && r.Primary.ArchiveCopy != nil && r.Primary.ArchiveCopy.Epoch >= r.Configuration.Archive.Generation {
 		copies = append(copies, *r.Primary.ArchiveCopy)
 	}
 	return copies
@@ -75,16 +75,20 @@ func (r *Reports) findView(member ids.MemberID) *wire.StandbyStatus {
 	return nil
 }
 
-// FindArchiveExtent returns the latest that a node has heard of, or nil.
+// FindArchiveExtent returns the latest that a node has heard of the present archive, or nil.
 func (r *Reports) FindArchiveExtent() (latest *wire.ArchiveExtent) {
 	for _, member := range r.Configuration.Members {
-		if node := r.Nodes[member.ID]; node != nil && node.ArchiveExtent != nil {
+		if node := r.Nodes[member.ID]; node != nil && node.ArchiveExtent != nil && !r.isOfFormerArchive(node.Archive) {
 			if latest == nil || node.ArchiveExtent.Ranges.GetEnd().Offset > latest.Ranges.GetEnd().Offset {
 				latest = node.ArchiveExtent
 			}
 		}
 	}
 	return latest
+}
+
+func (r *Reports) isOfFormerArchive(report *wire.ArchiveReport) bool {
+	return report != nil && report.Generation != r.Configuration.Archive.Generation
 }
 
 // findArchiveHold returns the start of the log that the nodes keep for the archive, or ids.UnboundedPoint.
