@@ -33,6 +33,8 @@ type receiverRegistry struct {
 	changed wait.Broadcast
 	// checkID is that of the latest wire.ReceiverQuery.
 	checkID atomic.Uint64
+	// hasLogin is true if the last attempt of the receiver in this process has logged in to the database.
+	hasLogin atomic.Bool
 }
 
 // receiverReport has no conn if the receiver is in this process.
@@ -205,7 +207,17 @@ func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
 // wire.ReceiverStatus describes.
 func (r *Replica) ReportReceiver(ctx context.Context, status wire.ReceiverStatus) (*wire.ReceiverStatus, error) {
 	status.Name, status.IsEmbedded = r.host.process.Name, true
+	r.recordLogin(&status)
 	return r.answerReceiver(ctx, nil, &status), nil
+}
+
+// recordLogin keeps the last result while the receiver in this process has yet to connect, as after a change of its role.
+func (r *Replica) recordLogin(status *wire.ReceiverStatus) {
+	hasLogin := status.State == wire.ReceiverStreaming || status.HasPassedLogin
+	isKnown := hasLogin || status.Problem != "" || status.State == wire.ReceiverSpare
+	if isKnown && r.receivers.hasLogin.Swap(hasLogin) != hasLogin {
+		r.post(func(now time.Time) { r.core.SetLogin(now, r.receivers.hasLogin.Load()) })
+	}
 }
 
 // ForgetReceiver withdraws that receiver's report.

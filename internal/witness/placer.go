@@ -39,11 +39,14 @@ type placer struct {
 	replannedAt time.Time
 	// plannedMoves is what remains of the plan of a rebalance.
 	plannedMoves []placement.Move
+	// handovers has the record from which each of its moves of a primary started.
+	handovers map[placement.Move]*topology.Configuration
 }
 
 func newPlacer() *placer {
 	return &placer{
 		isQueued: map[ids.LogID]bool{}, waiting: map[ids.LogID]bool{}, throttled: map[ids.LogID]bool{}, activeMoves: map[ids.LogID]time.Time{},
+		handovers: map[placement.Move]*topology.Configuration{},
 	}
 }
 
@@ -214,6 +217,9 @@ func (c *Core) planNextMove(planner *placement.Planner) topology.Change {
 		return topology.Change{}
 	}
 	p.activeMoves[move.Log], p.waiting[move.Log] = c.now, true
+	if move.IsPrimary {
+		p.handovers[move] = record
+	}
 	return change
 }
 
@@ -255,7 +261,11 @@ func (c *Core) finishDrain() {
 // planRebalance plans again once the moves of the last plan have ended or stalled, and ends the rebalance if that finds none.
 func (c *Core) planRebalance() {
 	p := c.leadership.placer
-	if !c.getCluster().IsRebalancing || len(p.plannedMoves) > 0 || len(p.activeMoves) > 0 || len(p.queue) > len(p.waiting) {
+	if !c.getCluster().IsRebalancing {
+		clear(p.handovers)
+		return
+	}
+	if len(p.plannedMoves) > 0 || len(p.activeMoves) > 0 || len(p.queue) > len(p.waiting) {
 		return
 	}
 	records, planner := c.replica.listConfigurations(), c.newPlanner()
@@ -265,9 +275,15 @@ func (c *Core) planRebalance() {
 	if slices.ContainsFunc(records, isAwaited) {
 		return
 	}
-	if p.plannedMoves = planner.PlanRebalance(records); len(p.plannedMoves) == 0 && c.hasProbedEveryNode() {
+	if p.plannedMoves = slices.DeleteFunc(planner.PlanRebalance(records), c.wasHandoverCanceled); len(p.plannedMoves) == 0 && c.hasProbedEveryNode() {
 		c.proposeChanges(c.newOwnChange(topology.KindFinishRebalance))
 	}
+}
+
+// wasHandoverCanceled reports whether the primary has canceled move in this rebalance, as it does for a target that could not lead.
+func (c *Core) wasHandoverCanceled(move placement.Move) bool {
+	started, current := c.leadership.placer.handovers[move], c.replica.findConfiguration(move.Log)
+	return started != nil && current.Term == started.Term && current.Epoch >= started.Epoch+2
 }
 
 // hasProbedEveryNode is false while a node that was just added may have yet to answer its first probe.

@@ -96,23 +96,48 @@ func newLocalTopology() *config.Topology {
 	return devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 4, WitnessCount: 3}})
 }
 
-func TestPostgresAttachedReceiverMovesWithTheLogsPrimary(t *testing.T) {
-	t.Parallel()
-	const password = "s3cret"
+// startPasswordFixture returns a database that requires password, and a function that gives it to the named nodes.
+func startPasswordFixture(t *testing.T, password string) (f *fixture, primary *server, writePassword func(names ...string)) {
 	wrapper := filepath.Join(t.TempDir(), "epochlog")
 	require.NoError(t, os.WriteFile(wrapper, fmt.Appendf(nil, "#!/bin/sh\nPGPASSFILE=\"$3.pgpass\" exec '%s' \"$@\"\n", clustertest.GetBinary(t)), 0o700))
-	f := &fixture{installation: newInstallation(t), cluster: clustertest.StartWithExecutable(t, newLocalTopology(), wrapper)}
+	f = &fixture{installation: newInstallation(t), cluster: clustertest.StartWithExecutable(t, newLocalTopology(), wrapper)}
 	f.installRestoreCommand(f.cluster.GetContextPath())
 	f.initDatabase("primary", smallSegments)
 	require.NoError(t, os.WriteFile(f.getPath("primary", "pg_hba.conf"),
 		[]byte("host all,replication postgres 127.0.0.1/32 trust\nhost postgres,replication epochlog 127.0.0.1/32 scram-sha-256\n"), 0o600))
-	primary := f.startServer("primary", synchronousSetting, "wal_sender_timeout=0").awaitWritable()
+	primary = f.startServer("primary", synchronousSetting, "wal_sender_timeout=0").awaitWritable()
 	primary.executeLocally(createReceiverRole + " PASSWORD '" + password + "'")
-	writePassword := func(names ...string) {
+	return f, primary, func(names ...string) {
 		for _, name := range names {
 			require.NoError(t, os.WriteFile(f.cluster.GetConfigPath(name)+".pgpass", []byte(primary.getAddress()+":replication:epochlog:"+password+"\n"), 0o600))
 		}
 	}
+}
+
+func TestPostgresPlannedHandoverGoesOnlyToANodeThatCanLogIn(t *testing.T) {
+	t.Parallel()
+	f, primary, writePassword := startPasswordFixture(t, "s3cret")
+	status := f.cluster.AwaitHealthy()
+	members := status.Configuration.ListMembersInOrder()
+	synchronous, spare := members[1].Name, members[3].Name
+	writePassword(status.Primary, spare)
+	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress())
+	primary.execute("CREATE TABLE before_drain ()")
+	clustertest.WaitUntil(t, func() error {
+		if result := f.cluster.Run("", "switchover", "--to", synchronous, "--dry-run"); !strings.Contains(result.Stderr, "cannot log in") {
+			return fmt.Errorf("the switchover to %s gave %v, expected a refusal", synchronous, result)
+		}
+		return nil
+	})
+	f.cluster.Run("", "drain", status.Primary, "--yes") // It reports a stall if the spare is briefly unfit, and goes on.
+	f.awaitDatabase("the spare streams", func(database *admin.DatabaseStatus) bool { return database.Attached && database.Receiver == spare })
+	primary.execute("CREATE TABLE after_drain ()")
+}
+
+func TestPostgresAttachedReceiverMovesWithTheLogsPrimary(t *testing.T) {
+	t.Parallel()
+	const password = "s3cret"
+	f, primary, writePassword := startPasswordFixture(t, password)
 
 	for _, arguments := range [][]string{{"--host", "epochlog:" + password + "@db1"}, {"--host", "db1", "--user", "epochlog password=" + password}, {"password=" + password}} {
 		if result := f.cluster.Run("", append([]string{"postgres", "attach"}, arguments...)...); result.Status != 2 || strings.Contains(result.Stderr, password) {

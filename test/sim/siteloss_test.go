@@ -67,7 +67,7 @@ func (c *scenario) comparePrediction() topology.SiteLossOutcome {
 	site := max(0, random.IntN(chosen.siteCount+1)-1)
 	siteName := "site" + strconv.Itoa(site)
 	missing := c.collectReports().NewCoverage(topology.ArchiveHolder).FindMissing(func(member *topology.Member) bool { return member.Site != siteName })
-	prediction := c.getNewest().PredictSiteLoss(siteName, func(string) bool { return true }, false, missing)
+	prediction := c.getNewest().PredictSiteLoss(siteName, func(string) bool { return true }, nil, false, missing)
 	lost := c.listSite(site)
 	c.witnesses = selectElements(c.witnesses, func(h *host) bool { return !slices.Contains(lost, h) })
 	siteLosses[drawElement(random, "kill", "freeze")](c, lost)

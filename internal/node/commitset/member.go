@@ -12,6 +12,9 @@ import (
 // trips, and how long one stays warm after the last reason for it.
 const candidateTimeout = maxStall / 2
 
+// termStartTimeout is how long the standbys of a new term get to connect, before one without space takes their place.
+const termStartTimeout = time.Second
+
 // Status is what the primary knows of a member.
 type Status struct {
 	Member *topology.Member
@@ -26,6 +29,8 @@ type Status struct {
 	IsAwaited bool
 	// IsFull and IsImpaired are about its disk.
 	IsFull, IsImpaired bool
+	// LacksHistorySpace and LacksLogin are those of wire.Readiness.
+	LacksHistorySpace, LacksLogin bool
 	// IsDraining is true while its process is about to stop. It then enters only if writes have no other standby.
 	IsDraining bool
 	// HasUniqueLog is true while others need its log, and LacksHistory while it needs theirs.
@@ -47,11 +52,13 @@ const (
 	// preferred is faster or nearer than a member of the commit set.
 	preferred
 	ready
-	// reserve is still copying history, or is on probation.
+	// reserve is still copying history, could not receive the database's WAL, or is on probation.
 	reserve
 	// full stops writes, but its disk's reserve holds the start marker of a term, without which no node serves reads.
 	full
 	leaving
+	// spaceless is no incumbent, and would stop writes now or once it has filled its disk. So it replaces none that serves.
+	spaceless
 	// lagging would delay writes, so it is chosen only while they are blocked anyway.
 	lagging
 	unfit
@@ -91,8 +98,10 @@ func (s *Selector) assessStandby(m *Member) assessment {
 	isLeaving := m.Member.MustLeaveCommitSet()
 	// An incumbent that exceeds sync_timeout but answers may be no slower than the others, which only a trial shows.
 	isOnlySlow := m.isIncumbent && m.IsResponsive && m.LinkDelay+m.FlushTime > s.cluster.Configuration.Policy.SyncTimeout/2
+	// Every term starts with writes refused, until its standbys have connected.
+	areWritesStopped := !s.cluster.IsWritable && s.cluster.TermAge >= termStartTimeout
 	mayEnter := (!isLeaving || m.isInCommitSet) && m.Member.State == topology.StateActive && !m.IsImpaired &&
-		(!m.IsFull || !s.cluster.IsWritable) && !s.isAwaitingBetter(m)
+		(!m.IsFull || areWritesStopped || m.isInCommitSet && !s.cluster.IsWritable) && !s.isAwaitingBetter(m)
 	switch {
 	case !m.IsConnected:
 		return assessment{unfit, "is not connected"}
@@ -106,15 +115,22 @@ func (s *Selector) assessStandby(m *Member) assessment {
 		return assessment{leaving, "is retiring or not sync_eligible"}
 	case m.IsDraining:
 		return assessment{leaving, "is draining"}
+	case !m.isIncumbent && (m.IsFull && !s.hasFullIncumbent() || !m.IsFull && m.LacksHistorySpace && !areWritesStopped):
+		return assessment{fitness: spaceless}
 	case m.IsFull:
 		return assessment{full, "has a full disk"}
-	case m.Member.ID == s.cluster.Configuration.SwitchoverTarget:
+	case m.Member.ID == s.cluster.Configuration.SwitchoverTarget && !m.LacksLogin:
 		return assessment{fitness: requested}
-	case !m.isIncumbent && m.LacksHistory:
+	case !m.isIncumbent && (m.LacksHistory || m.LacksLogin):
 		return assessment{fitness: reserve}
 	default:
 		return assessment{fitness: ready}
 	}
+}
+
+// hasFullIncumbent reports whether writes wait for space already, so that another full standby makes nothing worse.
+func (s *Selector) hasFullIncumbent() bool {
+	return slices.ContainsFunc(s.cluster.Standbys, func(m *Member) bool { return m.isIncumbent && m.IsFull })
 }
 
 // isAwaitingBetter reports whether a better candidate than m may be about to connect to a new primary: a member
@@ -169,7 +185,7 @@ func (m *Member) updateFitness(now time.Time, current assessment, isSwapRequired
 	if m.IsConnected && !m.isIncumbent {
 		m.fault = "has a new process"
 	}
-	if m.fitness == unfit || m.fitness == full || m.Stall > maxStall+m.RoundTrip {
+	if m.fitness == unfit || m.fitness == full || m.fitness == spaceless && m.IsFull || m.Stall > maxStall+m.RoundTrip {
 		m.healthySince = now
 	}
 	timeout := candidateTimeout + 2*m.RoundTrip

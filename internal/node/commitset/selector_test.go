@@ -155,6 +155,24 @@ func TestSelect(t *testing.T) {
 			m.update("a", func(s *Status) { s.Member.Retiring, s.HasUniqueLog = true, true })
 		}, time.Second, "a b", ""},
 		{"retiring, lagging spares", func(m *model) { m.findNode("a").Status.Member.Retiring = true; m.setBacklog("c r", 1<<30) }, time.Second, "a b", ""},
+		{"retiring, full spares, writes are refused", func(m *model) {
+			m.findNode("a").Status.Member.Retiring, m.cluster.IsWritable = true, false
+			m.update("c r", func(s *Status) { s.IsFull = true })
+		}, time.Second, "a b", ""},
+		{"retiring, the spares lack space for the history", func(m *model) {
+			m.findNode("a").Status.Member.Retiring = true
+			m.update("c r", func(s *Status) { s.LacksHistorySpace = true })
+		}, time.Second, "a b", ""},
+		{"new term, full spares", func(m *model) {
+			m.disconnect("a")
+			m.update("c r", func(s *Status) { s.IsFull = true })
+			m.cluster.TermAge, m.cluster.IsWritable = 500*ms, false
+		}, ms, "a b", ""},
+		{"disconnected, the spares lack space for the history", func(m *model) {
+			m.disconnect("a")
+			m.update("c r", func(s *Status) { s.LacksHistorySpace = true })
+		}, ms, "b c", "a is not connected; c enters"},
+		{"spare without a login", func(m *model) { m.disconnect("a"); m.findNode("c").LacksLogin = true }, ms, "b r", "a is not connected; r enters"},
 		{"incomplete spare", func(m *model) { m.disconnect("a"); m.findNode("c").LacksHistory = true }, ms, "b r", "a is not connected; r enters"},
 		{"impaired spare", func(m *model) { m.disconnect("a"); m.findNode("c").IsImpaired = true }, ms, "b r", "a is not connected; r enters"},
 		{"ineligible spare", func(m *model) { m.disconnect("a"); m.findNode("c").Status.Member.SyncEligible = false }, ms, "b r", "a is not connected; r enters"},

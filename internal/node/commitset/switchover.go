@@ -13,13 +13,17 @@ const (
 	switchoverNotice = time.Second
 	// switchoverTimeout is how long an unfit target is waited for.
 	switchoverTimeout = 30 * time.Second
+	// obstacleTimeout is how long a target may lack space or a login. It covers a new member's first test of its login.
+	obstacleTimeout = 5 * time.Second
 )
 
 // Switchover hands the term over when the configuration names a target, or the primary is retiring or not sync_eligible.
 // Writes go on meanwhile: the successor fences the primary just as in a failover.
 type Switchover struct {
 	requestedAt time.Time
-	target      ids.MemberID
+	// target has been that of the configuration since targetedAt.
+	target     ids.MemberID
+	targetedAt time.Time
 	// canceledAt holds when each member last ceased to be the target.
 	canceledAt map[ids.MemberID]time.Time
 }
@@ -32,7 +36,9 @@ func (s *Switchover) ObserveConfiguration(now time.Time, configuration *topology
 		}
 		s.canceledAt[s.target] = now
 	}
-	s.target = configuration.SwitchoverTarget
+	if s.target != configuration.SwitchoverTarget {
+		s.target, s.targetedAt = configuration.SwitchoverTarget, now
+	}
 	if configuration.SwitchoverTarget == 0 && !configuration.FindMember(configuration.Primary().Member).MustLeaveCommitSet() {
 		s.requestedAt = time.Time{}
 	} else if !s.IsPending() {
@@ -47,6 +53,11 @@ func (s *Switchover) WasCanceledLately(now time.Time, member ids.MemberID) bool 
 
 // IsPending reports whether the primary should hand over.
 func (s *Switchover) IsPending() bool { return !s.requestedAt.IsZero() }
+
+// IsObstacleFinal reports whether a pending switchover has waited long enough for a target whose obstacle takes an operator.
+func (s *Switchover) IsObstacleFinal(now time.Time) bool {
+	return now.Sub(s.targetedAt) >= obstacleTimeout
+}
 
 // FindChange returns the change that completes or cancels the switchover, if one is due.
 func (s *Switchover) FindChange(now time.Time, configuration *topology.Configuration, canLead func(topology.Process) bool) (topology.Change, bool) {

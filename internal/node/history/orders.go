@@ -18,6 +18,8 @@ type Order struct {
 	Directory *wire.Directory
 	// LacksSharedLog is true while it has yet to copy log that every member keeps.
 	LacksSharedLog bool
+	// MissingBytes is the log that it has yet to fetch.
+	MissingBytes int64
 }
 
 func (p *Planner) makeOrders(c *Cluster, own *wire.Holding) []Order {
@@ -76,6 +78,7 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 		directory.SharedFrom = shared.Position
 	}
 	toFetch, toForward := append(slices.Clip(assignment.Windows), shared).Select(lacked), p.plan.Windows.Select(lacked)
+	missingBytes := toFetch.CountBytes()
 	if directory.ArchiveHole = p.selectArchiveHole(c, assignment); len(directory.ArchiveHole) > 0 {
 		toFetch, limits.KeepFrom = toFetch.Union(directory.ArchiveHole), min(limits.KeepFrom, directory.ArchiveHole.GetFirst().Position)
 	}
@@ -94,7 +97,7 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 			directory.Sources = append(directory.Sources, source)
 		}
 	}
-	return Order{limits, directory, len(retention.Claim{assignment.Windows[0], shared}.Select(lacked)) > 0}
+	return Order{limits, directory, len(retention.Claim{assignment.Windows[0], shared}.Select(lacked)) > 0, missingBytes}
 }
 
 // selectArchiveHole returns the next log that node is to copy only in order to upload it. The holder of that log

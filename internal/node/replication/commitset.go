@@ -107,11 +107,13 @@ func (p *primary) selectStandbys(now time.Time) {
 		HasWitnessContact: node.countContacts(now) >= node.cluster.GetMajority(), TermAge: now.Sub(p.startedAt), IsRestart: p.isRestart,
 	}
 	for _, s := range p.standbys {
+		readiness := p.assessReadiness(now, s)
 		s.estimate.Status = commitset.Status{
 			Member: s.member, Process: s.process, Durable: s.ack.Durable.Position,
 			IsConnected: s.attached, HasFailed: s.redialDelay > 0 || s.member.ID == p.silentMember, IsAwaited: s.isAwaited,
 			IsServing: s.isServing(now, s.process), IsResponsive: !s.hasLogGap && now.Sub(s.ackedAt) < 2*keepaliveInterval,
 			IsFull: s.isFull(), IsImpaired: s.ack.Impaired, IsDraining: s.ack.IsDraining, LacksHistory: s.order.LacksSharedLog,
+			LacksHistorySpace: readiness.LacksHistorySpace, LacksLogin: readiness.LacksLogin,
 			HasUniqueLog: s.member.Retiring && (len(node.backfill.Missing) > 0 || !p.planner.MayLeave(p.describeHistory(now), s.member, true)),
 			LinkDelay:    s.linkDelay, RoundTrip: s.roundTrip, FlushTime: s.ack.FlushTime, Stall: s.measureStall(now),
 		}

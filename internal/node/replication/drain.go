@@ -65,6 +65,9 @@ func (p *primary) findOwnDrainBlocker(now time.Time) wire.DrainBlocker {
 	switch {
 	case target == nil || target.ack.IsDraining:
 		blocker := p.findSwapBlocker(now, "no standby can take over from "+p.node.self.Name)
+		if obstacle := p.describeHandoverObstacles(now); obstacle != "" && blocker.Reason != "" {
+			blocker.Reason += "; " + obstacle
+		}
 		isUninformed := func(s *standby) bool { // It would wait for the next primary.
 			return s.attached && s.isAwaited && s.ack.IsDraining && !s.sentDrainBlocker.message.IsPermanent
 		}
@@ -90,17 +93,16 @@ func (p *primary) findSwapBlocker(now time.Time, consequence string) wire.DrainB
 	isAdvancing := !p.isCommitSet(p.selected)
 	var faults []string
 	for _, s := range p.standbys {
-		switch name := s.member.Name; {
+		readiness := p.assessReadiness(now, s)
+		isLagging := readiness.IsLagging
+		readiness.IsLagging = false // That ends by itself.
+		switch name, obstacle := s.member.Name, readiness.FindSyncObstacle(); {
 		case s.member.MustLeaveCommitSet() || configuration.IsInCommitSet(s.member.ID):
-		case !s.isResponsive(now):
-			faults = append(faults, name+" is not connected")
-		case s.ack.IsDraining:
-			faults = append(faults, name+" is draining")
+		case obstacle != "":
+			faults = append(faults, name+" "+obstacle)
 		case s.member.State == topology.StateNeedsResync:
 			faults = append(faults, name+" needs a resync")
-		case s.isFull() || s.ack.Impaired:
-			faults = append(faults, name+" has a full, slow or damaged disk")
-		case s.member.State == topology.StateJoining || !p.isCaughtUp(s):
+		case s.member.State == topology.StateJoining || isLagging:
 			isAdvancing = true
 		default:
 			faults = append(faults, name+" would not complete the commit set")

@@ -204,6 +204,7 @@ func (f *follower) makeAck(now time.Time) wire.Ack {
 		RelayAssignment: f.assignment,
 		IsYieldingDisk:  now.Before(node.disk.yieldingUntil),
 		IsDraining:      node.isDraining,
+		LacksLogin:      !node.hasLogin && node.GetConfiguration().Database != nil,
 		ClusterVersion:  node.cluster.ActiveVersion,
 	}
 }

@@ -89,8 +89,10 @@ type Node struct {
 	// exclusion is the argument of SetExclusion.
 	exclusion  string
 	isDraining bool
-	log        Log
-	logger     *slog.Logger
+	// hasLogin is the last argument of SetLogin.
+	hasLogin bool
+	log      Log
+	logger   *slog.Logger
 
 	identity Identity
 	// cluster is empty until one is known. view joins it to the configuration of identity, and is nil without that.

@@ -106,6 +106,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 			IsWarm:                s.isWarm,
 			FlushTime:             s.ack.FlushTime,
 			RemainingProbation:    s.estimate.GetRemainingProbation(now),
+			Readiness:             new(p.assessReadiness(now, s)),
 			RejoinObstacle:        s.rejoin.GetBlockedReason(),
 		})
 	}

@@ -18,6 +18,8 @@ func (p *primary) findSwitchoverChange(now time.Time) (topology.Change, bool) {
 		}
 	case target.ack.IsDraining:
 		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: target.member.Name + " is draining"}, true
+	case p.switchover.IsObstacleFinal(now) && p.findHandoverObstacle(now, target) != "":
+		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: target.member.Name + " " + p.findHandoverObstacle(now, target)}, true
 	case p.hasLasted(now, p.cutOffSince) && !configuration.IsInCommitSet(target.member.ID) && !target.isResponsive(now):
 		reason := target.member.Name + " is not synchronous, and the primary cannot reach it"
 		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: reason}, true
@@ -27,8 +29,7 @@ func (p *primary) findSwitchoverChange(now time.Time) (topology.Change, bool) {
 	}
 	change, found := p.switchover.FindChange(now, configuration, func(process topology.Process) bool {
 		s := p.findStandby(process.Member)
-		stopsWrites := s.isFull() && p.refusal == nil
-		return s.isServing(now, process) && !s.ack.Impaired && !stopsWrites && p.checkReplication(now) == nil
+		return s.isServing(now, process) && !s.ack.Impaired && p.findHandoverObstacle(now, s) == "" && p.checkReplication(now) == nil
 	})
 	if found || !p.isBlockedWithoutSwap(now) {
 		return change, found
@@ -43,14 +44,19 @@ func (p *primary) findSwitchoverChange(now time.Time) (topology.Change, bool) {
 }
 
 func (p *primary) findOffer(now time.Time) (topology.Change, bool) {
+	reason := p.node.self.Name + " is draining"
 	if !p.node.isDraining {
-		return p.findAutomaticOffer(now)
+		isUnfit := func(s *standby) bool { return p.findHandoverObstacle(now, s) != "" }
+		if !p.node.member.MustLeaveCommitSet() || len(p.node.GetConfiguration().CommitSet) == 1 || !p.isEverySyncStandby(isUnfit) {
+			return p.findAutomaticOffer(now)
+		}
+		reason = "no synchronous standby can take over from " + p.node.self.Name
 	}
 	successor := p.chooseSuccessor(now)
 	if successor == nil {
 		return topology.Change{}, false
 	}
-	return topology.Change{Kind: topology.KindOfferSwitchover, Name: successor.member.Name, Reason: p.node.self.Name + " is draining"}, true
+	return topology.Change{Kind: topology.KindOfferSwitchover, Name: successor.member.Name, Reason: reason}, true
 }
 
 // chooseSuccessor returns the standby to which the primary would hand over of its own accord, or nil. It prefers its own
@@ -61,7 +67,8 @@ func (p *primary) chooseSuccessor(now time.Time) *standby {
 	for _, member := range configuration.ListMembersInOrder()[1:] {
 		s := p.findStandby(member.ID)
 		mayEnter := p.refusal == nil && p.isCaughtUp(s) && !s.order.LacksSharedLog && !p.switchover.WasCanceledLately(now, member.ID)
-		isFit := member.CanEnterCommitSet() && s.isServing(now, s.process) && !s.ack.IsDraining && !s.ack.Impaired && !s.isFull()
+		isFit := member.CanEnterCommitSet() && s.isServing(now, s.process) && !s.ack.IsDraining && !s.ack.Impaired && !s.isFull() &&
+			p.findHandoverObstacle(now, s) == ""
 		switch isSynchronous := slices.Contains(configuration.CommitSet, s.process); {
 		case !isFit || !isSynchronous && !mayEnter:
 		case member.Site == p.node.member.Site:
@@ -76,7 +83,7 @@ func (p *primary) chooseSuccessor(now time.Time) *standby {
 // hasBetterSuccessor reports whether target is silent or has an unfit disk, and another standby could take over now.
 // The timeout of a switchover is longer than that of a drain.
 func (p *primary) hasBetterSuccessor(now time.Time, target *standby) bool {
-	if target.isResponsive(now) && !target.ack.Impaired && !target.isFull() {
+	if target.isResponsive(now) && !target.ack.Impaired && !target.isFull() && p.findHandoverObstacle(now, target) == "" {
 		return false
 	}
 	other := p.chooseSuccessor(now)

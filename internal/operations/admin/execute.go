@@ -68,7 +68,7 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 			if err := checkOtherLogs(committer, change, result.Current); err != nil {
 				return nil, err
 			}
-			if status, err = c.guardChange(ctx, change, result); err != nil {
+			if status, err = c.guardChange(ctx, committer, change, result); err != nil {
 				return nil, err
 			}
 			change = attachCopies(status, result.Previous, change)
@@ -103,7 +103,7 @@ func lacksReplies(status *Status, change topology.Change) bool {
 			slices.ContainsFunc(status.Witnesses, func(witness WitnessStatus) bool { return !witness.Reachable })
 }
 
-func (c *Client) guardChange(ctx context.Context, change topology.Change, planned witness.Result) (*Status, error) {
+func (c *Client) guardChange(ctx context.Context, committer Committer, change topology.Change, planned witness.Result) (*Status, error) {
 	c.LearnConfiguration(planned.Previous)
 	if change.Kind == topology.KindRevoke {
 		if err := c.guardRevocation(ctx, change, planned.Previous); err != nil {
@@ -113,7 +113,10 @@ func (c *Client) guardChange(ctx context.Context, change topology.Change, planne
 	isSufficient := func(status *Status) bool { return isDecided(status, change, planned.Previous, planned.Current) }
 	status, err := c.collectStatus(ctx, isSufficient)
 	deadline := time.Now().Add(epochPropagationTimeout) // A slow first round must leave time for a second.
-	for err == nil && len(findHistoryLoss(status, planned.Previous, change)) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval) == nil {
+	mayPassSoon := func() bool {
+		return len(findHistoryLoss(status, planned.Previous, change)) > 0 || findRaiseObstacle(status, planned.Previous, planned.Current) != ""
+	}
+	for err == nil && mayPassSoon() && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval) == nil {
 		status, err = c.collectStatus(ctx, isSufficient)
 	}
 	// A member that misses ReplyTimeout may only be busy, which is no reason to refuse.
@@ -129,5 +132,5 @@ func (c *Client) guardChange(ctx context.Context, change topology.Change, planne
 	if obstacle := findObstacle(status, change, planned.Previous, planned.Current); obstacle != "" {
 		return nil, topology.Refuse("%s", obstacle)
 	}
-	return status, nil
+	return status, c.checkPlacementSpace(ctx, committer, status, change, planned.Current)
 }

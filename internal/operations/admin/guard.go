@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // The guards refuse changes that topology.Apply permits but that would stop
@@ -13,7 +14,7 @@ import (
 // against the saved offset, and a witness's removal against their majority.
 
 // listUsableMembers returns the members of configuration that could be in its
-// commit set now.
+// commit set, now or once they have caught up.
 func listUsableMembers(status *Status, configuration *topology.View) []string {
 	var names []string
 	for _, member := range configuration.Members {
@@ -21,7 +22,8 @@ func listUsableMembers(status *Status, configuration *topology.View) []string {
 		if !isEligible || member.Retiring || member.State != topology.StateActive {
 			continue
 		}
-		if found := status.FindMember(member.Name); found != nil && isAvailable(status, found) {
+		found := status.FindMember(member.Name)
+		if found != nil && isAvailable(status, found) && (configuration.IsInCommitSet(member.ID) || status.getReadiness(found).FindSpaceObstacle() == "") {
 			names = append(names, member.Name)
 		}
 	}
@@ -57,11 +59,15 @@ func findObstacle(status *Status, change topology.Change, previous, next *topolo
 	}
 	// A change that makes an unmet set no worse is allowed: it may be the repair.
 	if spareCount := countSpareMembers(status, next); spareCount >= 0 || spareCount >= countSpareMembers(status, previous) {
-		return ""
+		return findRaiseObstacle(status, previous, next)
+	}
+	remaining := formatNames(listUsableMembers(status, next))
+	if obstacles := status.describeObstacles(next, wire.Readiness.FindSpaceObstacle); obstacles != "" {
+		remaining += " (" + obstacles + ")"
 	}
 	return fmt.Sprintf("the synchronous set could not be met: sync_standbys %d needs %d reachable sync-eligible members, and the change leaves %s; "+
 		"first add or start a standby, or lower sync_standbys with 'epochlog policy set'",
-		next.Policy.SyncStandbys, next.Policy.SyncStandbys+1, formatNames(listUsableMembers(status, next)))
+		next.Policy.SyncStandbys, next.Policy.SyncStandbys+1, remaining)
 }
 
 // isDecided reports whether a partial status already shows that the change is
@@ -92,6 +98,8 @@ func findSwitchoverObstacle(status *Status, next *topology.View) string {
 		return ""
 	case found.Drain != nil:
 		return fmt.Sprintf("the switchover target %s is draining; restart it, or run 'epochlog drain %[1]s --cancel'", target.Name)
+	case status.Writable && status.getReadiness(found).FindHandoverObstacle() != "":
+		return fmt.Sprintf("the switchover target %s %s; correct that, or name another standby with --to", target.Name, status.getReadiness(found).FindHandoverObstacle())
 	case isAvailable(status, found):
 		return ""
 	case found.node == nil || status.Writable:

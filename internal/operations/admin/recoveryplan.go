@@ -116,7 +116,8 @@ func isVerdictPending(status *Status) bool {
 
 func fitPolicy(status *Status, primary string) (syncStandbys, syncSites *int) {
 	return status.Configuration.FitPolicy(status.Configuration.FindMemberByName(primary), func(member *topology.Member) bool {
-		return isMemberRunning(status.FindMember(member.Name))
+		found := status.FindMember(member.Name)
+		return isMemberRunning(found) && !status.getReadiness(found).IsFull
 	})
 }
 

@@ -93,7 +93,7 @@ func predictLog(status *Status, site string) LogPrediction {
 	view := status.Configuration
 	prediction := LogPrediction{Name: status.Log}
 	missing := status.getCoverage().FindMissing(func(member *topology.Member) bool { return member.Site != site })
-	prediction.SiteLossPrediction = view.PredictSiteLoss(site, isRunning, view.IsFailoverPaused(status.Time), missing)
+	prediction.SiteLossPrediction = view.PredictSiteLoss(site, isRunning, status.listMemberFaults(), view.IsFailoverPaused(status.Time), missing)
 	if prediction.Outcome != topology.OutcomeNeedsOverride || len(missing) > 0 {
 		return prediction
 	}

@@ -203,30 +203,48 @@ func findRestartBlockers(cluster *Status, statuses *LogStatuses) map[string]stri
 	return blockers
 }
 
-// addLogBlockers blocks each member without which the log would lack its synchronous standbys or their sites.
+// addLogBlockers blocks each member without which the log would lack its synchronous standbys, their sites, or a primary that can serve.
 func addLogBlockers(blockers map[string]string, cluster, status *Status) {
-	var ready, unready []string
-	usable := listUsableMembers(status, status.Configuration)
-	for _, member := range status.Configuration.Members {
+	configuration := status.Configuration
+	var ready, unready, unfitSuccessors []string
+	hasSuccessor := false
+	for _, member := range configuration.Members {
+		found := status.FindMember(member.Name)
+		readiness := status.getReadiness(found)
 		node := cluster.FindMember(member.Name)
-		isDrained := node != nil && node.Drain != nil && !status.Configuration.IsInCommitSet(member.ID)
-		if slices.Contains(usable, member.Name) && status.FindMember(member.Name).Current && !isDrained {
-			ready = append(ready, member.Name)
-		} else if member.SyncEligible && !member.Retiring {
+		readiness.IsDraining = node != nil && node.Drain != nil && !configuration.IsInCommitSet(member.ID)
+		switch obstacle := readiness.FindSyncObstacle(); {
+		case member.Retiring || !member.SyncEligible && member.Name != status.Primary:
+		case member.State != topology.StateActive || !found.Current || readiness.IsDisconnected || readiness.IsDraining:
 			unready = append(unready, member.Name)
+		case obstacle != "" && !configuration.IsInCommitSet(member.ID):
+			unready = append(unready, member.Name+" ("+obstacle+")")
+		default:
+			if ready = append(ready, member.Name); member.Name == status.Primary {
+				continue
+			} else if obstacle := readiness.FindHandoverObstacle(); obstacle != "" {
+				unfitSuccessors = append(unfitSuccessors, member.Name+" "+obstacle)
+			} else {
+				hasSuccessor = true
+			}
 		}
 	}
-	isCommitSetWhole := countRunningCommitSet(status) > status.Configuration.Policy.SyncStandbys
-	for _, name := range ready {
-		isOtherReady := func(member *topology.Member) bool { return member.Name != name && slices.Contains(ready, member.Name) }
+	isCommitSetWhole := countRunningCommitSet(status) > configuration.Policy.SyncStandbys
+	for _, member := range configuration.Members {
+		name := member.Name
+		isOtherReady := func(other *topology.Member) bool { return other.Name != name && slices.Contains(ready, other.Name) }
+		// The restart of any other member may be what the log waits for.
+		isNeeded := slices.Contains(ready, name) || status.FindMember(name).Reachable && (configuration.IsInCommitSet(member.ID) || status.primary == nil)
 		switch {
-		case blockers[name] != "":
+		case blockers[name] != "" || !isNeeded:
 		case !status.Writable:
 			blockers[name] = fmt.Sprintf("log %s accepts no writes", status.Log)
 		case !isCommitSetWhole:
 			blockers[name] = fmt.Sprintf("log %s lacks a synchronous standby", status.Log)
-		case len(unready) > 0 && !status.Configuration.CanFillCommitSet(isOtherReady):
+		case len(unready) > 0 && !configuration.CanFillCommitSet(isOtherReady):
 			blockers[name] = fmt.Sprintf("log %s needs it while it waits for %s", status.Log, formatNames(unready))
+		case name == status.Primary && !hasSuccessor && len(unfitSuccessors) > 0:
+			blockers[name] = fmt.Sprintf("log %s has no successor for it: %s", status.Log, strings.Join(unfitSuccessors, ", "))
 		}
 	}
 }

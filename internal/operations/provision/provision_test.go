@@ -224,7 +224,7 @@ func TestSampleKeepsItsPolicyAfterTheLossOfAnySite(t *testing.T) {
 	for site, expected := range map[string]topology.SiteLossOutcome{
 		"main": topology.OutcomeNeedsOverride, "east": topology.OutcomeContinues, "west": topology.OutcomeContinues,
 	} {
-		prediction := cluster.Genesis.PredictSiteLoss(site, func(string) bool { return true }, false, nil)
+		prediction := cluster.Genesis.PredictSiteLoss(site, func(string) bool { return true }, nil, false, nil)
 		if prediction.Outcome != expected || prediction.SyncStandbys != nil {
 			t.Errorf("without %s, the prediction is %+v, expected %s with the same policy", site, prediction, expected)
 		}

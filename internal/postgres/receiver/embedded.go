@@ -20,7 +20,7 @@ import (
 const (
 	// permanentRetryDelay follows a failure that an operator must correct, since a node never gives up.
 	permanentRetryDelay = 2 * time.Second
-	// loginCheckInterval is how often a synchronous standby of the log tests its login.
+	// loginCheckInterval is how often a sync_eligible standby of the log tests its login.
 	loginCheckInterval = 30 * time.Second
 )
 
@@ -50,6 +50,8 @@ type duty struct {
 	database  *topology.Database
 	logName   string
 	isPrimary bool
+	// isTarget makes the target of a switchover test its login again.
+	isTarget bool
 	// isCompressing follows wan_compression, which is turned off to keep sizes independent of content.
 	isCompressing bool
 	// timeout bounds both a silence between the receiver and the database, and a stall of the log.
@@ -62,22 +64,24 @@ func findDuty(replica Replica, name string) duty {
 	if configuration == nil || configuration.Database == nil {
 		return duty{}
 	}
-	if member := configuration.FindMemberByName(name); member == nil || !configuration.IsInCommitSet(member.ID) {
+	member := configuration.FindMemberByName(name)
+	if member == nil || !configuration.IsInCommitSet(member.ID) && member.MustLeaveCommitSet() {
 		return duty{}
 	}
 	return duty{
 		database: configuration.Database, logName: configuration.Name, isPrimary: replica.GetLocation().IsPrimary,
+		isTarget:      configuration.SwitchoverTarget == member.ID,
 		isCompressing: configuration.Policy.WANCompression, timeout: max(configuration.FailureTimeout, pgserver.MinEmbeddedTimeout),
 	}
 }
 
 func (d duty) isEqual(other duty) bool {
-	return d.database.IsEqual(other.database) && d.logName == other.logName && d.isPrimary == other.isPrimary &&
+	return d.database.IsEqual(other.database) && d.logName == other.logName && d.isPrimary == other.isPrimary && d.isTarget == other.isTarget &&
 		d.isCompressing == other.isCompressing && d.timeout == other.timeout
 }
 
 // runReplica receives the WAL of the configuration's database while replica, on the node with the
-// given name, is the log's primary. While it is a synchronous standby, it tests that it could.
+// given name, is the log's primary. While it is a sync_eligible standby, it tests that it could.
 // It returns when ctx ends, or the database is detached.
 func runReplica(ctx context.Context, replica Replica, name string, logger *slog.Logger) {
 	for ctx.Err() == nil && replica.GetConfiguration().Database != nil {
@@ -135,6 +139,7 @@ func (d duty) receiveWAL(ctx context.Context, replica Replica, reports *reporter
 func (d duty) watchLogin(ctx context.Context, reports *reporter) {
 	for ctx.Err() == nil {
 		err := d.checkLogin(ctx)
+		reports.updateStatus(func(status *wire.ReceiverStatus) { status.HasPassedLogin = err == nil })
 		if reports.setProblem(wire.ReceiverStandby, err); err == nil {
 			wait.Sleep(ctx, loginCheckInterval)
 		} else {

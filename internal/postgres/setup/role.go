@@ -17,8 +17,8 @@ import (
 const (
 	// scramIterationCount is PostgreSQL's default.
 	scramIterationCount = 4096
-	// firstInheritedGrantVersion is the server_version_num from which each grant, and not the role, says whether it is inherited.
-	firstInheritedGrantVersion = 160000
+	// firstServerWithInheritedGrants is the server_version_num from which each grant, and not the role, says whether it is inherited.
+	firstServerWithInheritedGrants = 160000
 )
 
 // verifierPattern matches the iteration count and the salt of a SCRAM verifier.
@@ -31,7 +31,7 @@ func checkRole(s *state) *Finding {
 		return s.newRoleFinding(fmt.Sprintf("the role %s does not exist", name), "CREATE ROLE "+name+" LOGIN REPLICATION IN ROLE pg_read_all_stats")
 	case !role.CanLogIn || !role.CanReplicate || !role.CanReadStatistics:
 		grant := "GRANT pg_read_all_stats TO " + name
-		if s.getInteger("server_version_num") >= firstInheritedGrantVersion {
+		if s.getInteger("server_version_num") >= firstServerWithInheritedGrants {
 			grant += " WITH INHERIT TRUE"
 		}
 		return s.newRoleFinding(fmt.Sprintf("the role %s lacks LOGIN, REPLICATION or the privileges of pg_read_all_stats", name),

@@ -77,7 +77,7 @@ func (p *Planner) listCandidates(log ids.LogID, computeRank func(*topology.Node)
 	return candidates
 }
 
-// choosePrimary returns the node with the fewest primaries, among the sites that have the most of the commit set and its spare.
+// choosePrimary returns the reachable node with the fewest primaries, among the sites that have the most of the commit set and its spare.
 func (p *Planner) choosePrimary(request topology.Placement, policy topology.Policy, candidates []candidate) candidate {
 	countLocal := func(site string) int {
 		if len(request.Replicas) > 0 {
@@ -89,7 +89,7 @@ func (p *Planner) choosePrimary(request topology.Placement, policy topology.Poli
 		return !node.SyncEligible || !request.AllowsSite(node.Site) || request.HomeSite != "" && node.Site != request.HomeSite
 	})
 	return slices.MinFunc(eligible, func(left, right candidate) int {
-		return cmp.Or(countLocal(right.Site)-countLocal(left.Site), left.rank-right.rank,
+		return cmp.Or(left.rank-right.rank, countLocal(right.Site)-countLocal(left.Site),
 			p.load.getNode(left.Name).primaryCount-p.load.getNode(right.Name).primaryCount)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 func TestPlacementGivesEachSiteItsReplicas(t *testing.T) {
@@ -81,6 +82,34 @@ func TestUnreachableNodeIsInNoFirstCommitSet(t *testing.T) {
 	for _, created := range m.logs {
 		require.Equal(t, "the role of main-2", created.GetRole(created.FindMemberByName("main-2")), topology.RoleAsync)
 	}
+}
+
+func TestNewLogAvoidsTheLargestSiteWhileThatIsLost(t *testing.T) {
+	m := newModel(t, "main=3,east=2,west=2")
+	maps.DeleteFunc(m.hosts, func(name string, _ Host) bool { return strings.HasPrefix(name, "main") })
+	m.createLogs(6, "", "")
+	for _, created := range m.logs {
+		require.Equal(t, "whether the commit set has a lost node", strings.Contains(fmt.Sprint(created.ListCommitSetNames()), "main"), false)
+	}
+}
+
+func TestFormerPlacementKeepsTheReplicasThatStillRetire(t *testing.T) {
+	m := newModel(t, "main=3,east=3")
+	m.defaultView.ActiveVersion = version.Newest
+	m.createLogs(1, "main=3", "")
+	place := func(site string) {
+		require.NoError(t, m.tryChangeLog(0, topology.Change{Kind: topology.KindSetPlacement, Placement: topology.Placement{Replicas: map[string]int{site: 3}}}))
+	}
+	place("east")
+	for !slices.ContainsFunc(m.logs[0].Members, func(member topology.Member) bool { return m.logs[0].IsRemovalDue(&member) }) {
+		require.Equal(t, "whether the move goes on", m.takeStep(0), true)
+	}
+	additionCount := m.changeCounts[topology.KindAddStandby]
+	place("main")
+	m.runSteps()
+	m.requireSettled()
+	require.Equal(t, "the sites", formatSites(m.logs[0]), "main=3")
+	require.Equal(t, "the count of additions", m.changeCounts[topology.KindAddStandby], additionCount)
 }
 
 func BenchmarkPlanner(b *testing.B) {

@@ -170,13 +170,23 @@ func formatWindow(window topology.HistoryWindow) string {
 	}
 }
 
-// cancelRetirement keeps a member whose successor in the commit set would have to be on a node that leaves.
+// cancelRetirement keeps a member that the placement needs again, which undoes a move. One that an operator
+// removes stays only if its successor in the commit set would have to be on a node that leaves.
 func (l *logPlanner) cancelRetirement() bool {
 	isStaying := func(member *topology.Member) bool { return !member.MustLeaveCommitSet() && !l.isLeaving(member) }
-	return !l.view.CanFillCommitSet(isStaying) && slices.ContainsFunc(l.missing, func(node candidate) bool {
-		member := l.view.FindMemberByName(node.Name)
-		return member != nil && node.SyncEligible && l.view.IsInCommitSet(member.ID) &&
-			l.propose(topology.Change{Kind: topology.KindCancelRetirement, Name: node.Name, Reason: "no other node can replace it"})
+	lacksSuccessor := !l.view.CanFillCommitSet(isStaying)
+	isMoveUndone := slices.ContainsFunc(l.surplus, func(member *topology.Member) bool { return !member.Retiring })
+	return slices.ContainsFunc(l.missing, func(node candidate) bool {
+		change := topology.Change{Kind: topology.KindCancelRetirement, Name: node.Name, Reason: "no other node can replace it"}
+		switch member := l.view.FindMemberByName(node.Name); {
+		case member == nil:
+			return false
+		case isMoveUndone && l.view.MayUndoRetirement(member) && l.hosts.isReachable(node.Name):
+			change.Reason = "the placement needs this replica again"
+		case !lacksSuccessor || !node.SyncEligible || !l.view.IsInCommitSet(member.ID):
+			return false
+		}
+		return l.propose(change)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 )
 
 // CancelRebalance is the Value of a KindRebalance that starts no further move.
@@ -230,10 +231,15 @@ func cancelMove(c *Configuration, change Change) error {
 	return nil
 }
 
+// MayUndoRetirement reports whether member retires only because of a move, so that it may stay outside the commit set too.
+func (c *View) MayUndoRetirement(member *Member) bool {
+	return member.AwaitsGuard && !member.MayLoseHistory && version.GateReadiness.IsOpen(c.GetActiveVersion())
+}
+
 // cancelRetirement never applies to ids.DefaultLog, whose retiring members are the leaving nodes.
 func cancelRetirement(c *View, change Change) error {
 	member, node := c.FindMemberByName(change.Name), c.FindNode(change.Name)
-	if member == nil || !member.Retiring || !c.IsInCommitSet(member.ID) || node == nil || node.IsLeaving {
+	if member == nil || !member.Retiring || !c.IsInCommitSet(member.ID) && !c.MayUndoRetirement(member) || node == nil || node.IsLeaving {
 		return Refuse("%.80q is not a retiring member of the commit set whose node stays", change.Name)
 	}
 	member.Retiring, member.MayLoseHistory, member.AwaitsGuard = false, false, false

@@ -54,10 +54,21 @@ func (c *Configuration) FitPolicy(primary *Member, isAvailable func(*Member) boo
 	return syncStandbys, syncSites
 }
 
+// MemberFault is what a running member cannot do without an operator.
+type MemberFault struct {
+	// HasRestarted is true if the commit set names an earlier process of it.
+	HasRestarted bool
+	// SyncObstacle and LeadObstacle, if set, complete a sentence that starts with its name.
+	SyncObstacle, LeadObstacle string
+}
+
+// MemberFaults is indexed by name.
+type MemberFaults map[string]MemberFault
+
 // PredictSiteLoss says what becomes of the log if site is lost now. isRunning reports on a node or witness by name.
 // missing is the log that must be kept, and that no holder outside site has.
-func (c *View) PredictSiteLoss(site string, isRunning func(name string) bool, isFailoverPaused bool, missing ids.RangeSet) SiteLossPrediction {
-	prediction := c.predictWrites(site, isRunning, isFailoverPaused)
+func (c *View) PredictSiteLoss(site string, isRunning func(name string) bool, faults MemberFaults, isFailoverPaused bool, missing ids.RangeSet) SiteLossPrediction {
+	prediction := c.predictWrites(site, isRunning, faults, isFailoverPaused)
 	prediction.MissingRanges = ListOffsetRanges(missing)
 	if len(prediction.MissingRanges) > 0 && (prediction.Outcome == OutcomeContinues || prediction.Outcome == OutcomeNeedsOperator) {
 		prediction.Outcome = OutcomeLosesHistory
@@ -65,19 +76,22 @@ func (c *View) PredictSiteLoss(site string, isRunning func(name string) bool, is
 	return prediction
 }
 
-func (c *View) predictWrites(site string, isRunning func(name string) bool, isFailoverPaused bool) SiteLossPrediction {
+func (c *View) predictWrites(site string, isRunning func(name string) bool, faults MemberFaults, isFailoverPaused bool) SiteLossPrediction {
 	survives := func(member *Member) bool { return member.Site != site && isRunning(member.Name) }
 	survivors := slices.DeleteFunc(c.ListMembersInOrder(), func(member *Member) bool { return !survives(member) })
 	holders := slices.DeleteFunc(slices.Clone(c.CommitSet), func(process Process) bool {
-		return process.Boot == "" || !survives(c.FindMember(process.Member))
+		member := c.FindMember(process.Member)
+		return process.Boot == "" || !survives(member) || faults[member.Name].HasRestarted
 	})
+	canServe := func(member *Member) bool { return survives(member) && faults[member.Name].SyncObstacle == "" }
+	isObstructed := slices.ContainsFunc(holders, func(process Process) bool { return !canServe(c.FindMember(process.Member)) })
 	voters := slices.DeleteFunc(slices.Clone(c.Witnesses), func(witness Witness) bool {
 		return witness.Learner || witness.Site == site || !isRunning(witness.Name)
 	})
 	switch {
 	case len(survivors) == 0:
 		return SiteLossPrediction{Outcome: OutcomeNoWrites, Reason: "no running replica is in another site"}
-	case len(holders) == len(c.CommitSet) && len(holders) > c.Policy.SyncStandbys && !c.LacksSyncSites():
+	case len(holders) == len(c.CommitSet) && len(holders) > c.Policy.SyncStandbys && !c.LacksSyncSites() && !isObstructed:
 		return SiteLossPrediction{Outcome: OutcomeContinues, Reason: "its commit set is in other sites"}
 	case len(voters) < c.GetMajority():
 		return SiteLossPrediction{Outcome: OutcomeNoWrites, Reason: "the witnesses have no majority, so its commit set cannot change"}
@@ -94,9 +108,21 @@ func (c *View) predictWrites(site string, isRunning func(name string) bool, isFa
 	case holders[0] != c.Primary():
 		prediction.Reason = "a synchronous standby takes over"
 	}
-	prediction.SyncStandbys, prediction.SyncSites = c.FitPolicy(primary, survives)
-	if prediction.Outcome == OutcomeContinues && (prediction.SyncStandbys != nil || prediction.SyncSites != nil) {
+	if len(holders) > 0 {
+		primary = c.FindMember(holders[0].Member)
+	}
+	prediction.SyncStandbys, prediction.SyncSites = c.FitPolicy(primary, canServe)
+	switch obstacle := faults[primary.Name].LeadObstacle; {
+	case prediction.Outcome != OutcomeContinues:
+	case prediction.SyncStandbys != nil || prediction.SyncSites != nil:
 		prediction.Outcome, prediction.Reason = OutcomeNeedsOperator, "too few sync_eligible replicas remain"
+		for _, member := range survivors {
+			if !canServe(member) {
+				prediction.Reason += "; " + member.Name + " " + faults[member.Name].SyncObstacle
+			}
+		}
+	case obstacle != "":
+		prediction.Outcome, prediction.Reason = OutcomeNeedsOperator, primary.Name+" would lead, and "+obstacle
 	}
 	return prediction
 }

@@ -30,6 +30,9 @@ const (
 	GateStoredStart
 	// GateArchiveInitialOffset tells a release of the archive's first log from the log before its start.
 	GateArchiveInitialOffset
+	// GateReadiness makes standbys report their login, and lets the witnesses cancel a move's retirement outside the commit set.
+	// The status has its fields at any version.
+	GateReadiness
 	// GateAppliedOffsets lets an override revert the trims and dropped holds that its appointee has not applied.
 	GateAppliedOffsets
 	// GateSavedPosition makes the witnesses record the saved position of a log with consumers.
@@ -90,6 +93,12 @@ var Gates = [...]Definition{
 
 	GateStoredStart:          {Since: 2, Additions: []string{"protocol/wire.ReadRequest.prefers_stored"}},
 	GateArchiveInitialOffset: {Since: 2, Additions: []string{"protocol/topology.Archive.initial_offset"}},
+
+	GateReadiness: {Since: 2, Additions: []string{
+		"protocol/wire.StandbyStatus.readiness", "protocol/wire.Ack.lacks_login",
+		"protocol/wire.Readiness.disconnected", "protocol/wire.Readiness.draining", "protocol/wire.Readiness.full", "protocol/wire.Readiness.impaired",
+		"protocol/wire.Readiness.lacks_history_space", "protocol/wire.Readiness.lagging", "protocol/wire.Readiness.lacks_login",
+	}},
 
 	GateAppliedOffsets: {Since: 2, Additions: []string{
 		"protocol/topology.ReleaseOffsets.known", "protocol/topology.ReleaseOffsets.trim", "protocol/topology.ReleaseOffsets.consumer_floor",

@@ -68,6 +68,8 @@ type ReceiverStatus struct {
 	State      ReceiverState `json:"state,omitempty"`
 	// Problem says why the receiver is not streaming, or why the login failed.
 	Problem string `json:"problem,omitempty"`
+	// HasPassedLogin, in ReceiverStandby, tells a test that has passed from one that has not ended. It stays within the node.
+	HasPassedLogin bool `json:"-"`
 	// ListedHosts holds the addresses that the receiver tries, and in the reply to a query those of all receivers.
 	ListedHosts []string `json:"listed_hosts,omitempty"`
 	// Database holds the settings with which an embedded receiver runs, which may be those of an earlier epoch.

@@ -177,6 +177,8 @@ type Ack struct {
 	ArrivingBytes int64 `json:"arriving_bytes,omitempty"`
 	// IsDraining is true while the standby wants to be in no commit set.
 	IsDraining bool `json:"draining,omitempty"`
+	// LacksLogin is true while a database is attached, and the standby's last test of its login has not passed. It needs version.GateReadiness.
+	LacksLogin bool `json:"lacks_login,omitempty"`
 	// ClusterVersion is the one at which AppendFrame writes. It is not sent.
 	ClusterVersion version.Cluster `json:"-"`
 }
@@ -185,6 +187,7 @@ type Ack struct {
 const (
 	ackYieldingDiskBit = 1 << iota
 	ackDrainingBit
+	ackLacksLoginBit
 )
 
 // appendHeader starts the body with a zero byte under version.GateRehearsalAck. An earlier build refuses that.
@@ -197,6 +200,7 @@ func (a *Ack) appendHeader(buffer []byte) []byte {
 
 // AppendFrame implements Message.
 func (a *Ack) AppendFrame(buffer []byte) []byte {
+	lacksLogin := a.LacksLogin && version.GateReadiness.IsOpen(a.ClusterVersion)
 	return appendFields(a.appendHeader(buffer),
 		uint64(a.Stamp), uint64(a.Echo),
 		uint64(a.First.Position), uint64(a.First.Offset),
@@ -204,7 +208,7 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
 		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
 		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), uint64(a.FixedFlushTime),
-		encodeFlag(a.IsYieldingDisk)*ackYieldingDiskBit|encodeFlag(a.IsDraining)*ackDrainingBit)
+		encodeFlag(a.IsYieldingDisk)*ackYieldingDiskBit|encodeFlag(a.IsDraining)*ackDrainingBit|encodeFlag(lacksLogin)*ackLacksLoginBit)
 }
 
 func (d *LinkDecoder) parseAck(body []byte) (*Ack, error) {
@@ -231,6 +235,7 @@ func (d *LinkDecoder) parseAck(body []byte) (*Ack, error) {
 	}
 	flags := fields.ReadUint64()
 	d.ack.IsYieldingDisk, d.ack.IsDraining = flags&ackYieldingDiskBit != 0, flags&ackDrainingBit != 0
+	d.ack.LacksLogin = flags&ackLacksLoginBit != 0
 	return &d.ack, err
 }
 

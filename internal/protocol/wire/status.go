@@ -183,4 +183,6 @@ type StandbyStatus struct {
 	AwaitedHolders []string `json:"awaited_holders,omitempty"`
 	// RejoinObstacle says why a standby that needs a resync is not joining.
 	RejoinObstacle string `json:"rejoin_obstacle,omitempty"`
+	// Readiness is nil from a primary of 0.4.0.
+	Readiness *Readiness `json:"readiness,omitempty"`
 }
