@@ -142,6 +142,9 @@ func TestPostgresBackupsFollowTheArchiveAndLackNoDatabase(t *testing.T) {
 }
 
 func TestPostgresBackupsOfThePreviousReleaseRestore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the previous release")
+	}
 	t.Parallel()
 	previous := clustertest.GetPreviousBinary(t)
 	f := &fixture{installation: newInstallation(t), cluster: clustertest.StartPreviousRelease(t, clustertest.NewStableTopology(), previous)}

@@ -350,6 +350,9 @@ func runScenario(t *testing.T, seed uint64) map[string]int {
 
 // Each time that the list offers restores the rows of that time, and no operation ends the last way to restore a time in the window.
 func TestRandomBackupOperations(t *testing.T) {
+	if testing.Short() {
+		t.Skip("decompresses gigabytes of WAL, which takes minutes under the race detector")
+	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
