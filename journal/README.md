@@ -61,6 +61,8 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [memory-bounds](memory-bounds.md) (partly replaced) | Which memory did the budgets miss? |
 | [link-credit](link-credit.md) | How does a standby with a full disk stop the log, and still hear what it may release? |
 | [idle-cpu](idle-cpu.md) | What does a cluster without clients spend CPU time on? |
+| [coverage](coverage.md) | Which log must be kept, who has it, and how does every guard and prediction read one account? |
+| [release-order](release-order.md) | How does a trim or a consumer's commit wait for the log that justified it? |
 | **Storage** | |
 | [flush-path](flush-path.md) (partly replaced) | Which system calls, write sizes and file preparation give the fastest flush? |
 | [log-recovery](log-recovery.md) | How does recovery tell a torn tail from damage? |
@@ -79,6 +81,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [removed-witnesses](removed-witnesses.md) | What keeps removed witnesses with old disks from committing an epoch? |
 | [witness-recovery](witness-recovery.md) | How do witnesses recover without any disk, or over a slow link? |
 | [witness-recovery-of-many-logs](witness-recovery-of-many-logs.md) | How do witnesses that have lost epochs get back logs that were changed, moved, created or deleted? |
+| [log-identity](log-identity.md) | How does a name belong to one log, and a deleted log stay deleted? |
 | **Connections** | |
 | [tls](tls.md) | What do 3,000 simultaneous handshakes cost, and what goes ahead of them? |
 | [grants](grants.md) | Which logs does a certificate reach, and what does it learn of the others? |
@@ -100,6 +103,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [client-handles](client-handles.md) | How do thousands of logs share a client's connections, and how does a name find its log? |
 | [http-appends](http-appends.md) | How is a retry made safe without a client library? |
 | [http-overload](http-overload.md) | How does HTTP degrade under overload? |
+| [late-requests](late-requests.md) | Why does a late copy of a request change nothing? |
 | **PostgreSQL** | |
 | [postgres-bridge](postgres-bridge.md) (partly replaced) | How is PostgreSQL's WAL stored and restored, and at what cost? |
 | [postgres-kind-and-fence](postgres-kind-and-fence.md) (partly replaced) | How does a log of WAL refuse other writers, and lose no commit in a promotion? |
@@ -112,7 +116,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [postgres-patroni](postgres-patroni.md) | What did failovers under Patroni find? |
 | [postgres-restore](postgres-restore.md) | How does a restore avoid an inherited target, and a standby outlast the log without an unsafe promotion? |
 | [postgres-commit-checks](postgres-commit-checks.md) (partly replaced) | Which settings let a `COMMIT` bypass the log, and how do `status` and the fence find them? |
-| [postgres-fence-proof](postgres-fence-proof.md) | What proves that the commits of a server that does not answer wait for the log? |
+| [postgres-fence-proof](postgres-fence-proof.md) (partly replaced) | What proves that the commits of a server that does not answer wait for the log? |
 | [postgres-lineage](postgres-lineage.md) (partly replaced) | What proves that a server continues the log? |
 | [postgres-retained-commit](postgres-retained-commit.md) | How does a restarted database keep that proof? |
 | [postgres-many-logs](postgres-many-logs.md) | What keeps the databases of several logs apart? |
@@ -120,11 +124,14 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [postgres-backups](postgres-backups.md) | How are base backups stored, and when does one count? |
 | [recovery-window](recovery-window.md) | Which backups and WAL may expire, and who deletes them? |
 | [postgres-serve](postgres-serve.md) | How is the log served to PostgreSQL standbys? |
+| [postgres-fence-fails-closed](postgres-fence-fails-closed.md) | What does the fence do when evidence is missing, and what is an outage of the log? |
+| [backup-identity](backup-identity.md) | How does a backup name its WAL, and a restore choose its source once? |
 | **Operations** | |
 | [status-and-guards](status-and-guards.md) | How does `status` work without a majority, and which changes are refused? |
 | [diagnoses-need-evidence](diagnoses-need-evidence.md) | When may `status` name a cause? |
 | [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
 | **Testing and measurement** | |
+| [narrower-excuses](narrower-excuses.md) | Which losses did the simulator excuse too widely, and what did the narrower checks find? |
 | [tests-measure-the-host](tests-measure-the-host.md) | When may a test excuse a delay, and which planted faults does each check catch? |
 | [review-of-changed-tests](review-of-changed-tests.md) | Did a model that read the changed tests find them as strict as before? |
 | [sweeps-after-the-redesigns](sweeps-after-the-redesigns.md) | What did 16,000 new seeds and the independent testers find in the redesigns? |
@@ -170,6 +177,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An adoption gave a removed witness its vote back](bugs/bug-adoption-restores-removed-witness.md)
 - [An advancing download timed out](bugs/bug-advancing-download-times-out.md)
 - [Ambiguous HTTP appends were saved with other bytes](bugs/bug-ambiguous-http-append.md)
+- [The right `append` could end a PostgreSQL fence](bugs/bug-append-right-ends-a-fence.md)
 - [The right `append` could set or lift a PostgreSQL fence](bugs/bug-append-right-writes-a-fence.md)
 - [An appointee with a full disk retried its discard without a delay](bugs/bug-appointee-retries-a-discard-without-delay.md)
 - [A shorter `archive_age` needed no confirmation while no primary answered](bugs/bug-archive-age-without-confirmation.md)
@@ -188,24 +196,31 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`postgres attach` to another database stopped the first one's commits](bugs/bug-attach-displaces-database.md)
 - [A repeated attach reset the settings that it omitted](bugs/bug-attach-resets-settings.md)
 - [`attach --wait` took the previous receiver for the new one](bugs/bug-attach-wait-reports-old-receiver.md)
+- [A backlog hid a default between two changes](bugs/bug-backlog-hides-default.md)
 - [`check` advised giving up a backlog](bugs/bug-backlog-reported-as-critical.md)
 - [`backup delete` removed the last backup that the archive alone could restore](bugs/bug-backup-deleted-before-replacement-is-archived.md)
+- [`backup create` dropped the warning of a skipped directory](bugs/bug-backup-hides-skipped-directory.md)
+- [A running backup ignored a new `archive_url` or `archive_key`](bugs/bug-backup-ignores-policy-change.md)
+- [`backup list` gave an abandoned period to the new timeline](bugs/bug-backup-list-omits-abandoned-timeline.md)
 - [A backup without its empty directories passed the trim, and did not restore](bugs/bug-backup-without-empty-directories.md)
 - [The first baseline hid a damaged last copy](bugs/bug-baseline-hides-damage.md)
 - [One batch made a segment of 27 times segment_bytes](bugs/bug-batch-exceeds-small-segment.md)
 - [A removal that needed an operator looked like one in progress](bugs/bug-blocked-removal-looks-like-progress.md)
 - [`bootstrap` took a node without metadata for empty](bugs/bug-bootstrap-ignores-log-without-metadata.md)
+- [One busy log stopped the scrub of all others](bugs/bug-busy-log-starves-the-scrub.md)
 - [Busy machines cause a needless swap (open)](bugs/bug-busy-machines-cause-a-swap.md)
 - [A byte order mark turned the check of revocations off](bugs/bug-byte-order-mark-hides-revocation.md)
 - [A canceled append spread the refusal of an oversized one](bugs/bug-cancellation-spreads-refusal.md)
 - [`cert list` omitted certificates, and did not mark revoked ones](bugs/bug-certificate-list-is-incomplete.md)
 - [A change after an override of the witnesses' disks reused a lost epoch](bugs/bug-change-reuses-a-lost-epoch.md)
+- [`check` was critical during a switchover of an attached log](bugs/bug-check-critical-while-receiver-moves.md)
 - [`check` gave wrong advice for a slow primary disk, and for a connected standby](bugs/bug-check-gives-wrong-advice.md)
 - [The simulator's check ignored a permission to lose the log of a rejoined member](bugs/bug-check-ignores-permission-for-rejoined-log.md)
 - [`check` was OK while a standby's disk hung, or its lag was unknown](bugs/bug-check-misses-a-hung-disk.md)
 - [`check` was critical during routine changes, and passed a pattern whose log was down](bugs/bug-check-of-many-logs.md)
 - [`check` proposed to delete the only backup of the time before a start-over](bugs/bug-check-proposes-deleting-backup-before-start-over.md)
 - [A store that did not answer delayed `check` for every 16 databases](bugs/bug-check-waits-for-each-databases-backups.md)
+- [Three seeds with consumers failed in the checks, not in the product](bugs/bug-checks-of-consumers-holds.md)
 - [One chunked upload took all memory for large bodies](bugs/bug-chunked-upload-takes-all-memory.md)
 - [The client's HTTP requests accepted any server of the cluster](bugs/bug-client-http-skips-server-name.md)
 - [A client kept the epoch of an abandoned site that it no longer reached](bugs/bug-client-keeps-abandoned-epoch.md)
@@ -213,15 +228,23 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A client returned to an override that it had left](bugs/bug-client-returns-to-abandoned-override.md)
 - [Clocks decided between two overrides at separate sites](bugs/bug-clocks-order-separate-overrides.md)
 - [Clones held more connections than documented](bugs/bug-clones-exceed-connection-limit.md)
+- [A Client stopped following the members once its only used handle was closed](bugs/bug-closed-handle-loses-the-cluster.md)
+- [A command that started during a renewal failed](bugs/bug-command-starts-during-a-renewal.md)
+- [Four commands and a runbook considered only `default`](bugs/bug-commands-consider-only-default.md)
 - [The commands kept the configuration of a revoked server](bugs/bug-commands-keep-a-revoked-configuration.md)
 - [A large commit inflated the measured capacity](bugs/bug-commit-confirms-its-own-bytes.md)
 - [Commits waited behind a frame of the lowest standby class](bugs/bug-commits-wait-behind-a-paced-frame.md)
 - [The committer could block in `statx`](bugs/bug-committer-calls-statx.md)
 - [A restored cluster was complete before it had copied its ancestor's older log](bugs/bug-complete-before-older-log-is-copied.md)
 - [A complete recovery without `wal_keep_size` was refused](bugs/bug-complete-recovery-cannot-prove.md)
+- [Two `authority rotate trust` at once corrupted the cluster directory](bugs/bug-concurrent-rotations-corrupt-authority.md)
 - [A condition, and some hints, reached another log](bugs/bug-condition-and-hints-reach-another-log.md)
 - [A conditional append passed after an override had replaced the records](bugs/bug-condition-passes-after-override.md)
 - [A corrected default hid the connections that still had it](bugs/bug-connection-keeps-async-default.md)
+- [`read --consumer` committed half an append](bugs/bug-consumer-commits-half-an-append.md)
+- [The deletion of a consumer ignored its body](bugs/bug-consumer-deletion-ignores-its-body.md)
+- [A consumer started after records that were retained](bugs/bug-consumer-starts-after-retained-records.md)
+- [Consumers of an empty log could fill a disk](bugs/bug-consumers-of-an-empty-log.md)
 - [A stored append matched ErrRefused](bugs/bug-context-cause-matches-as-outcome.md)
 - [PostgreSQL 19's `pg_control` was misread](bugs/bug-control-file-of-postgres-19.md)
 - [A slot with the receiver's name admitted a diverged copy](bugs/bug-copied-slot-admits-copy.md)
@@ -236,19 +259,28 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A commit set whose disks all had damage needed an override](bugs/bug-damaged-commit-set.md)
 - [One flipped bit made a whole segment `released`](bugs/bug-damaged-last-copy-is-released.md)
 - [Damage to unsaved log disqualified the only log with every saved record](bugs/bug-damaged-log-is-skipped-whole.md)
+- [The page of all logs misled](bugs/bug-dashboard-with-many-logs.md)
+- [`default` could take the standby name of a log that was created later](bugs/bug-default-takes-name-of-later-log.md)
 - [A deferred expiry stopped the release of an idle log](bugs/bug-deferred-expiry-stops-the-release.md)
 - [The primary understated a standby's lag by the delay of its acknowledgement](bugs/bug-delayed-ack-hides-lag.md)
+- [`backup delete` guarded only a `restorable` backup](bugs/bug-delete-takes-a-needed-backup.md)
 - [A log acknowledged appends after its deletion had returned](bugs/bug-deleted-log-acknowledges.md)
 - [A deleted suspect marker made a damaged object count as intact](bugs/bug-deleted-marker-ends-failure.md)
 - [A moment without free file descriptors could stop a node](bugs/bug-descriptor-shortage.md)
+- [A destroyed page of the shared journal was reported for the wrong logs](bugs/bug-destroyed-page-names-wrong-logs.md)
 - [A detached receiver's outdated exception makes the fence refuse](bugs/bug-detached-receiver-keeps-corrected-exception.md)
 - [`disk_filling` alternated with OK](bugs/bug-disk-forecast-alternates.md)
 - [`disk_full` named a command that frees nothing](bugs/bug-disk-full-omits-the-archives-hold.md)
 - [The disk of a remote standby was blamed for its distance](bugs/bug-distance-is-blamed-on-the-disk.md)
+- [`doctor` counted the receiver twice](bugs/bug-doctor-counts-receiver-twice.md)
+- [`doctor` passed a standby that would not wait](bugs/bug-doctor-passes-standby-that-would-not-wait.md)
 - [Documented steps for keys and pgBackRest failed](bugs/bug-documented-backup-steps-failed.md)
 - [The doublewrite file could keep a small volume full](bugs/bug-doublewrite-growth.md)
+- [The status of a drain named a log that the certificate does not reach](bugs/bug-drain-names-hidden-log.md)
 - [A draining primary waited for a successor that had failed](bugs/bug-drain-waits-for-failed-successor.md)
 - [A drain waited for the next periodic plan](bugs/bug-drain-waits-for-periodic-plan.md)
+- [A log whose primary was draining got no replacement for a lost replica](bugs/bug-draining-primary-blocks-a-move.md)
+- [A drill left its decrypted copy of the database after SIGHUP](bugs/bug-drill-leaves-its-copy.md)
 - [A dropped or renamed role hid connections with an asynchronous default](bugs/bug-dropped-or-renamed-role-hides-connections.md)
 - [The scan for damage accepted a batch inside a record](bugs/bug-embedded-batch.md)
 - [A member with an emptied disk counted as an intact copy beside a damaged log](bugs/bug-emptied-disk-replaces-damaged-log.md)
@@ -257,47 +289,65 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A log without segments refused its store after a loss of documents](bugs/bug-empty-log-refuses-its-store.md)
 - [`status` advised retiring a node that needed only a current list of witnesses](bugs/bug-empty-node-gets-wrong-advice.md)
 - [An equal checkpoint admitted a diverged copy](bugs/bug-equal-checkpoint-admits-copy.md)
+- [Two gaps in the evidence for a removal](bugs/bug-evidence-for-a-removal.md)
 - [An exception ended before the log had its commits](bugs/bug-exception-ends-before-catch-up.md)
 - [A new receiver forgot the exceptions beyond the limit](bugs/bug-excess-exceptions-are-forgotten.md)
 - [One expired node certificate failed appends while the other nodes were down](bugs/bug-expired-node-fails-appends.md)
 - [`verify` missed the hole after an ancestor's objects](bugs/bug-expiry-after-an-ancestor.md)
 - [Expired objects were taken for lost, and lost ones for expired](bugs/bug-expiry-and-loss-confused.md)
 - [`check` ignored the expiry of a certificate's issuers](bugs/bug-expiry-ignores-issuers.md)
+- [With an external authority, `cert renew` kept the key of a revoked serial number](bugs/bug-external-renewal-keeps-revoked-key.md)
 - [A healthy primary was deposed for a creation that had failed once](bugs/bug-failed-creation-deposes-primary.md)
+- [A failed read of the primary's log accepted any standby's log as a prefix](bugs/bug-failed-read-accepts-standby.md)
 - [A store that refused writes hid a deleted object](bugs/bug-failing-writes-hide-deleted-object.md)
 - [A failover of the log voided a fence without `--dsn`](bugs/bug-failover-voids-fence.md)
 - [`faults run` blamed a deletion for an HTTP append to another log's former primary](bugs/bug-fault-run-sends-to-a-former-primary.md)
 - [The fence's own check cleared exceptions, or stored a false one](bugs/bug-fence-clears-exceptions.md)
 - [A fence without `--dsn` compared its host's clock with the server's](bugs/bug-fence-compares-two-clocks.md)
+- [The fence exited with 3 although it was saved](bugs/bug-fence-exits-3-although-fenced.md)
 - [The fence forgot the last commit check with its receiver](bugs/bug-fence-forgets-commit-check.md)
+- [The fence judged a replica by the default name](bugs/bug-fence-ignores-attached-name.md)
 - [The fence trusted an old check of a primary that it could reach](bugs/bug-fence-ignores-reachable-primary.md)
 - [Settings of the fence's own connection changed its answer](bugs/bug-fence-inherits-session-settings.md)
-- [The fence missed a default that was set and reset without the log](bugs/bug-fence-misses-default-in-unsaved-wal.md)
 - [The fence missed a default that was set and reset while it waited](bugs/bug-fence-misses-default-during-its-wait.md)
+- [The fence missed a default that was set and reset without the log](bugs/bug-fence-misses-default-in-unsaved-wal.md)
 - [No receiver noticed a restart without the options during an outage of the log](bugs/bug-fence-misses-restart-during-outage.md)
 - [The fence took a server that was restarted twice for unchanged](bugs/bug-fence-misses-two-restarts.md)
+- [The fence passed if its second scan failed](bugs/bug-fence-passes-after-failed-second-scan.md)
+- [The fence passed a running server that was not pinned](bugs/bug-fence-passes-unpinned-server.md)
 - [The fence skipped the WAL of a promoted server](bugs/bug-fence-skips-wal-of-promoted-server.md)
 - [The fence kept a replica from catching up](bugs/bug-fence-starves-walreceiver.md)
+- [The fence took a crash recovery for a shutdown](bugs/bug-fence-takes-crash-recovery-for-shutdown.md)
 - [The fence took the replica for the old primary after their address had moved](bugs/bug-fence-takes-replica-for-ended-primary.md)
 - [The fence took a replica for the old primary](bugs/bug-fence-takes-replica-for-old-primary.md)
 - [The fence took a TLS alert for a lost primary](bugs/bug-fence-takes-tls-alert-for-silence.md)
 - [A fence's timestamp was read on the clock of a later primary](bugs/bug-fence-time-of-earlier-primary.md)
 - [The fence trusted a check across a time in which nothing was checked](bugs/bug-fence-trusts-check-across-a-gap.md)
 - [The fence trusted a shutdown checkpoint of a server that was known to run again](bugs/bug-fence-trusts-outdated-shutdown.md)
+- [The fence trusted a pin across an outage of the log](bugs/bug-fence-trusts-pin-across-outage.md)
+- [The fence trusted the pin of a server that was starting](bugs/bug-fence-trusts-pin-of-starting-server.md)
 - [The fence passed for an asynchronous primary that answered the receiver](bugs/bug-fenced-primary-is-half-checked.md)
+- [Repeated writer fences blocked the override](bugs/bug-fences-starve-the-override.md)
+- [An object that was damaged on its way to a directory counted as a copy](bugs/bug-file-store-trusts-its-writes.md)
 - [The first append to a wholly trimmed log missed an override](bugs/bug-first-append-to-trimmed-log.md)
 - [The first appointment of a restored cluster recorded disks without the inherited log](bugs/bug-first-appointment-records-disk-without-inherited-log.md)
 - [The first attach refused the server whose WAL it had stored](bugs/bug-first-attach-refuses-own-server.md)
+- [An image from before a node's first flush started the log again](bugs/bug-first-image-starts-log-again.md)
 - [The first append of a PostgreSQL writer had no term](bugs/bug-first-postgres-append-has-no-term.md)
+- [A restore or a lost epoch dropped a log's first writer fence](bugs/bug-first-writer-fence-is-not-durable.md)
 - [The flush limit depended on the marker](bugs/bug-flush-limit-depends-on-the-marker.md)
 - [A following read by time returned earlier records](bugs/bug-follower-by-time-starts-early.md)
 - [A follower stayed on a deposed primary](bugs/bug-follower-stays-on-deposed-primary.md)
 - [A forced term forgot the saved offset](bugs/bug-forced-term-forgets-the-saved-offset.md)
 - [`check` was critical for a slow standby whose hold the archive takes](bugs/bug-forecast-for-a-slow-standby-with-an-archive.md)
 - [`check` was critical for a hold that was in the archive](bugs/bug-forecast-for-an-archived-hold.md)
+- [A node's old disk halted the witnesses and revived a log, 10,000 deletions later](bugs/bug-forgotten-deletion-revives-log.md)
+- [A former primary that was not rewound replayed the later timeline](bugs/bug-former-primary-replays-later-timeline.md)
+- [A read through another node never got a large append over a slow link](bugs/bug-forwarded-large-record-times-out.md)
 - [A forwarded read of a named log asked for `default`](bugs/bug-forwarded-read-asks-for-default.md)
 - [`status` did not name the full disk of an appointee](bugs/bug-full-disk-of-appointee.md)
 - [A full volume hung writes, stopped every read, or stopped a start](bugs/bug-full-volume.md)
+- [A log's first records were given up with no finding, no alert and an intact `verify`](bugs/bug-gap-at-the-start-is-not-reported.md)
 - [A gap after an abandoned timeline made intact backups count as useless](bugs/bug-gap-hides-abandoned-timeline.md)
 - [The golden encodings missed changes of values](bugs/bug-golden-encodings-miss-values.md)
 - [A shorter window gave up a damaged last copy without a refusal](bugs/bug-guard-misses-damaged-copy.md)
@@ -319,20 +369,26 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A hung S3 fault blocked a test's cleanup](bugs/bug-hung-s3-fault-blocks-the-test-cleanup.md)
 - [A node on a full volume could not store an epoch, and nothing said so](bugs/bug-identity-on-full-volume.md)
 - [Nodes released an idle log on a stale listing](bugs/bug-idle-log-released-on-a-stale-listing.md)
+- [A writer without a grant could fence out the others, and delete their consumers](bugs/bug-implicit-grant-acts-against-others.md)
 - [An ineligible primary stayed after `sync_standbys` became 0](bugs/bug-ineligible-primary-loses-its-successor.md)
 - [A node with `sync_eligible = false` was the primary](bugs/bug-ineligible-primary.md)
 - [A restored cluster took the lost cluster's backups for its own](bugs/bug-inherited-backup-counted-as-own.md)
 - [The simulator took a fetch of inherited log for a violation](bugs/bug-inherited-log-fails-the-supply-check.md)
+- [`check` omitted `archive_inherited` for a log without a primary](bugs/bug-inherited-warning-needs-primary.md)
 - [Two inputs were accepted and ignored](bugs/bug-inputs-that-were-ignored.md)
+- [`inspect --records .` in a named log's directory omitted saved records](bugs/bug-inspect-of-a-relative-path-omits-the-journal.md)
 - [`inspect` skipped detached log](bugs/bug-inspect-skips-detached-log.md)
 - [An interrupted creation or deletion left files for good](bugs/bug-interrupted-creation-leaves-files.md)
 - [The journal's replay ended before an acknowledged record](bugs/bug-journal-generation-reused.md)
-- [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
+- [`policy set archive_key` succeeded before the nodes knew the key](bugs/bug-key-confirmed-before-nodes-know-it.md)
 - [The kvstore example fenced another application's log](bugs/bug-kvstore-fences-another-log.md)
+- [The kvstore example changed invalid UTF-8](bugs/bug-kvstore-invalid-utf8.md)
 - [No fence completed while the log was overloaded](bugs/bug-lagging-stream-refuses-the-fence.md)
 - [The copy of a large batch timed out although its source was sending](bugs/bug-large-batch-times-out.md)
+- [One large WAL record stopped a replica on a slow link](bugs/bug-large-wal-record-disconnects-replica.md)
 - [A node released the last copy after a read of its object had failed](bugs/bug-last-copy-released-after-failed-read.md)
 - [A late acknowledgement failed every test of a fast link](bugs/bug-late-acknowledgement-fails-link-test.md)
+- [A late copy of a request was applied again](bugs/bug-late-request-is-applied-again.md)
 - [A primary whose ticks were all late never noticed a silent standby](bugs/bug-late-ticks-hide-silence.md)
 - [`recovery_target_timeline=latest` on the command line disabled the check of a recovery's end](bugs/bug-latest-timeline-skips-end-check.md)
 - [Live producers left the deduplication window early](bugs/bug-live-producers-expire-early.md)
@@ -344,18 +400,24 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The recorded loss of a wiped holder ended too early](bugs/bug-loss-after-an-old-account.md)
 - [A lost object before the archive's start offset was neither held nor recorded](bugs/bug-loss-before-archive-start.md)
 - [A loss of history was not recorded](bugs/bug-loss-is-not-recorded.md)
+- [The loss of a consumer's records was not reported, or was `unavailable` for ever](bugs/bug-loss-of-held-log-unreported.md)
 - [A lost manifest turned gaps into damage, and a corrupt `node.json` stopped the start](bugs/bug-lost-metadata-files.md)
 - [A lost S3 response was reported as a second uploader](bugs/bug-lost-response-reports-second-uploader.md)
 - [Pending connections crashed a primary with a low file limit](bugs/bug-low-file-limit.md)
 - [A lowered record limit refused valid appends](bugs/bug-lowered-record-limit.md)
 - [A `sync_standbys` that a site's recovery had lowered was forgotten](bugs/bug-lowered-sync-standbys-is-forgotten.md)
+- [A new primary accepted another max_bytes](bugs/bug-max-bytes-restarts-after-failover.md)
 - [A bad sector was never repaired, and kept the node from starting](bugs/bug-medium-error.md)
 - [Lagging nodes used up the timeout of a read with MinOffset (partly open)](bugs/bug-min-offset-spends-timeout-on-lagging-nodes.md)
 - [A certificate was issued that the primary rejected](bugs/bug-minority-has-retired-the-authority.md)
 - [Three misleading reports of lost or cold log](bugs/bug-misleading-archive-reports.md)
 - [A rolling upgrade could stop an attached database](bugs/bug-mixed-releases-stop-the-database.md)
+- [A receiver that moved forgot the stored exceptions](bugs/bug-moved-receiver-forgets-exceptions.md)
+- [Without witnesses, a new client read a deleted log](bugs/bug-new-client-reads-deleted-log.md)
+- [A new log whose first primary had a hung disk never accepted a write](bugs/bug-new-log-on-a-hung-disk-never-fails-over.md)
 - [A first primary that had stored nothing counts as emptied](bugs/bug-new-node-counts-as-emptied.md)
 - [A new site cost each log its spare while another site was down](bugs/bug-new-site-removes-spare.md)
+- [A log's directory that was restored alone served records that were never saved](bugs/bug-newer-journal-vouches-for-old-directory.md)
 - [A node of a test cluster stalled at its start](bugs/bug-node-stalls-at-its-start.md)
 - [A name that is not UTF-8 lost its exception with a new receiver](bugs/bug-non-utf8-name-loses-its-exception.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bugs/bug-object-read-error-taken-for-outage.md)
@@ -365,6 +427,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Witnesses of the old build adopted a record of the next cluster version](bugs/bug-old-witness-adopts-later-record.md)
 - [An older copy of a disk replaced a damaged log](bugs/bug-older-disk-replaces-damaged-log.md)
 - [A stall of 1 s failed a command that changes the cluster](bugs/bug-one-stall-fails-a-change.md)
+- [Ordinary input was misread or refused, and some messages misled](bugs/bug-ordinary-input-misread.md)
 - [A catalog lock can delay commits after an outage of the log](bugs/bug-outage-check-waits-for-catalog-lock.md)
 - [An outdated witness hid that a disk was emptied](bugs/bug-outdated-witness-hides-emptied-disk.md)
 - [An overridden primary replaced a deleted archive identity](bugs/bug-overridden-primary-replaces-archive-identity.md)
@@ -373,7 +436,9 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An override committed another appointment than the confirmed one](bugs/bug-override-commits-another-plan.md)
 - [An override discarded the log that a standby had just detached](bugs/bug-override-discards-detached-log.md)
 - [An override made lost objects pass for expired log](bugs/bug-override-forgets-archive-start.md)
+- [The node that an override appointed exited if the old primary returned just then](bugs/bug-override-halts-its-appointee.md)
 - [An override ignored `offset` without `name`](bugs/bug-override-ignores-offset.md)
+- [An override did not cut what a restored cluster counts as inherited](bugs/bug-override-keeps-inherited-ends.md)
 - [The plan of an override omitted its second step](bugs/bug-override-plan-omits-appointment.md)
 - [The plan of an override named offsets as missing that it kept](bugs/bug-override-plan-omits-its-appointee.md)
 - [An override preferred an empty log to one of a lost term](bugs/bug-override-prefers-an-empty-log.md)
@@ -391,8 +456,12 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A read of one node failed if that node had been the primary](bugs/bug-pinned-read-needs-primary.md)
 - [A pipeline continued after a record of another stream](bugs/bug-pipeline-borrows-a-cursor.md)
 - [A pipeline's callbacks came out of order](bugs/bug-pipeline-callbacks-out-of-order.md)
+- [Unencrypted objects were accepted in place of encrypted ones](bugs/bug-plaintext-replaces-encrypted-objects.md)
+- [Plans ignored consumers](bugs/bug-plans-ignore-consumers.md)
+- [The recovery plan and `check --assume-lost` overlooked missing history](bugs/bug-plans-ignore-missing-history.md)
 - [A polling reader never left a frozen node](bugs/bug-polling-reader-stays-on-frozen-node.md)
 - [PostgreSQL tests waited for warnings of a slow member](bugs/bug-postgres-tests-wait-for-slow-member-warnings.md)
+- [`sslmode=prefer` streamed WAL without TLS where `psql` used it](bugs/bug-prefer-falls-back-to-plaintext.md)
 - [A primary that was short of processor time held its standbys back without limit](bugs/bug-processor-shortage-starves-standbys.md)
 - [A test restore displaced the database after one more promotion](bugs/bug-promoted-test-restore-attaches.md)
 - [A promotion without a fence missed commits of the log](bugs/bug-promotion-within-restored-file.md)
@@ -400,6 +469,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The protocol changed without its version](bugs/bug-protocol-changed-without-its-version.md)
 - [A proxy that changes Accept-Encoding broke every S3 request](bugs/bug-proxy-breaks-s3-signature.md)
 - [A purge could delete the objects of a live log](bugs/bug-purge-follows-outdated-plan.md)
+- [`archive purge` deleted a log that `init` had restored](bugs/bug-purge-ignores-unstarted-cluster.md)
 - [A node whose `log/` was on another file system could not start after an override](bugs/bug-quarantine-across-file-systems.md)
 - [A quarantine on another file system filled it, and the node could not start](bugs/bug-quarantine-fills-volume.md)
 - [A queue on a nearly full interface is taken for jitter (open)](bugs/bug-queue-is-taken-for-jitter.md)
@@ -409,10 +479,13 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Tests on real processes timed out on a preempted virtual machine](bugs/bug-race-detector-starves-test-clusters.md)
 - [A raised `sync_standbys` was not enforced](bugs/bug-raised-sync-standbys.md)
 - [The random test of the witnesses exceeded its fault model](bugs/bug-random-witness-faults-exceed-the-model.md)
+- [A default read returned records that an override had removed](bugs/bug-read-continues-on-node-without-override.md)
+- [Read errors during a start made recovery delete an intact log](bugs/bug-read-errors-delete-the-log.md)
 - [Two failed reads had the wrong error code](bugs/bug-read-errors-have-the-wrong-code.md)
 - [A read of a fully detached log returned no record](bugs/bug-read-of-a-detached-log-is-empty.md)
 - [A read without a start began inside the log before a gap](bugs/bug-read-starts-at-a-lower-bound.md)
 - [A read's timeout hid the node's answer](bugs/bug-read-timeout-hides-answer.md)
+- [A node that was removed and added again counted as confirming a deletion](bugs/bug-readded-node-confirms-deletion.md)
 - [A read stayed on a node whose archive connection hung](bugs/bug-reader-stays-on-hung-store.md)
 - [The receiver never resumed a bulk load over a slow link](bugs/bug-reattach-on-slow-link.md)
 - [The receiver never resumed over a slow, buffered link](bugs/bug-reattach-times-out-while-draining.md)
@@ -420,26 +493,33 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A rebalance ended with a node short of a replica, or did not end](bugs/bug-rebalance-ends-unevenly.md)
 - [The receiver needed the log's oldest record](bugs/bug-receiver-needs-oldest-record.md)
 - [The receiver's setup could fail forever](bugs/bug-receiver-setup-timeout.md)
-- [`postgres setup` could block the commits of a database that has standbys](bugs/bug-setup-beside-other-standbys.md)
 - [Receivers with different roles count as duplicate standbys](bugs/bug-receivers-with-different-roles.md)
 - [A `max_record_bytes` below 128 KiB stopped every COMMIT](bugs/bug-record-limit-stops-commits.md)
+- [The automatic recovery gave up consumers' saved changes](bugs/bug-recovery-ignores-consumers.md)
 - [A recovery recycled the WAL that proves its lineage](bugs/bug-recovery-recycles-its-proof.md)
 - [Recycling could starve the deletion of released segments](bugs/bug-recycling-starves-deletion.md)
+- [A refused `bootstrap` started the cluster](bugs/bug-refused-bootstrap-starts-the-cluster.md)
+- [`backup register` accepted another database's label (U4)](bugs/bug-register-accepts-foreign-label.md)
+- [A cluster that was installed again took the former cluster's archive for its own](bugs/bug-reinstalled-cluster-takes-former-archive.md)
 - [A rejected certificate waited for a silent node](bugs/bug-rejection-waits-for-silent-node.md)
+- [Intact copies were released before the only longer window's copy was read](bugs/bug-release-before-verification.md)
 - [A release gave up other log than the archive lacked](bugs/bug-release-names-other-log.md)
 - [Covered log was called released while the node released it](bugs/bug-released-before-the-view.md)
 - [Log of a returning member was called released](bugs/bug-released-while-a-returning-member-has-it.md)
+- [A removal or a move left a consumer's records with one copy, or none](bugs/bug-removal-ignores-consumer-hold.md)
 - [The removal of a stopped sole holder recorded no loss](bugs/bug-removal-of-stopped-holder-records-no-loss.md)
 - [A removal took the only intact copy](bugs/bug-removal-takes-the-only-intact-copy.md)
 - [Counts that named a removed site drew false warnings](bugs/bug-removed-site-false-weakness.md)
 - [Removing a reached target canceled the recovery](bugs/bug-removed-target-cancels-recovery.md)
 - [A certificate renewal reverted a node's S3 keys](bugs/bug-renewal-reverts-archive-keys.md)
+- [A reopened log took damage in its last flush for a torn tail](bugs/bug-reopened-log-forgets-its-mark.md)
 - [A repair stopped commits, or never began](bugs/bug-repair-blocks-commits.md)
 - [A repair flooded a slow link with duplicates](bugs/bug-repair-floods-slow-link.md)
 - [A repeated `standby add` ignored its settings](bugs/bug-repeated-addition-ignores-settings.md)
 - [A repeated deletion destroyed records that were saved after the restore](bugs/bug-repeated-deletion-destroys-saved-records.md)
 - [A reload of a fenced primary makes a repeated fence refuse](bugs/bug-repeated-fence-refused-after-reload.md)
 - [Recovery erased an intact bulk flush after damage that the journal repaired](bugs/bug-replay-drops-bulk-flush.md)
+- [A replica that was 30 s behind showed a lag of 120 ms](bugs/bug-replica-lag-omits-unread-wal.md)
 - [An override gave up an epoch that a running node had](bugs/bug-report-overtakes-a-nodes-record.md)
 - [A repeated request ID hid a different change](bugs/bug-request-id-hides-other-arguments.md)
 - [Log that a restart brought back was called released](bugs/bug-restart-brings-back-released-log.md)
@@ -448,17 +528,24 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Restarted witnesses wait for half of the data nodes (open)](bugs/bug-restarted-witnesses-wait-for-nodes.md)
 - [A restored cluster adopted an empty mount point](bugs/bug-restore-adopted-empty-store.md)
 - [The steps after a restore left its commits waiting](bugs/bug-restore-advice.md)
+- [After a site's loss, no backup restored and no replica connected, for lack of WAL that nobody needed](bugs/bug-restore-and-serve-need-oldest-record.md)
+- [A restore to a time before `DROP DATABASE` lacked that database](bugs/bug-restore-before-drop-database.md)
 - [A `restore_command` without the trap could end a recovery early](bugs/bug-restore-command-without-trap.md)
+- [Restores confused the two sides of a start-over](bugs/bug-restore-crosses-a-start-over.md)
 - [Two servers shared a timeline, and a restore mixed their rows](bugs/bug-restore-crosses-seam.md)
 - [A restored cluster deleted the inherited gap of a damaged object](bugs/bug-restore-deletes-inherited-gap.md)
 - [A restore after a change of archive_url refused inherited cursors](bugs/bug-restore-drops-former-ancestors.md)
 - [A restored cluster copied the whole archive to every node](bugs/bug-restore-fills-disks.md)
 - [A lagging site served no WAL, or a restore from it never ended](bugs/bug-restore-from-lagging-site.md)
 - [A restored cluster hid the intact start of a damaged object](bugs/bug-restore-hid-replaced-start.md)
+- [A restored `default` had a retired key, or came from the store that it had left](bugs/bug-restore-lacks-settings-of-default.md)
+- [A restore could miss a cluster, or revive a deleted log](bugs/bug-restore-misses-cluster-or-deletion.md)
 - [A restore overrode the operator's `wal_keep_size`](bugs/bug-restore-overrides-wal-keep-size.md)
 - [A restore wrote to directories that were in use](bugs/bug-restore-overwrites-tablespace.md)
 - [A restore took a lost cluster that was powered on again, not its successor](bugs/bug-restore-picks-returned-original.md)
+- [A damaged backup changed the restore point, and a repeated restore refused its directory](bugs/bug-restore-resolves-its-target-again.md)
 - [`postgres restore` misjudged whether a target precedes the backup](bugs/bug-restore-target-and-backup.md)
+- [`restore-wal` let a standby on another branch be promoted](bugs/bug-restore-wal-allows-promotion-on-another-branch.md)
 - [A `restore-wal` that could not start ended the recovery](bugs/bug-restore-wal-cannot-start.md)
 - [`restore-wal --archive` ignored `--timeout`](bugs/bug-restore-wal-hung-store.md)
 - [A restored cluster created unencrypted logs](bugs/bug-restored-cluster-created-unencrypted-logs.md)
@@ -468,6 +555,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A resumed read failed as lagging, or hung](bugs/bug-resumed-read-is-lagging.md)
 - [A repeated restore deleted a running database](bugs/bug-resumed-restore-deletes-database.md)
 - [A retry by name could delete or trim the next log of that name](bugs/bug-retry-reaches-next-log.md)
+- [A lost cluster that ran again hid its successor](bugs/bug-returned-site-hides-restored-cluster.md)
 - [A log that returned to a node could lose its journaled records to old pages](bugs/bug-returning-log-replays-old-pages.md)
 - [A removed node that returned in time lost its history window](bugs/bug-returning-node-loses-its-window.md)
 - [A returning site undid an override](bugs/bug-returning-site-undoes-override.md)
@@ -478,14 +566,18 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A revocation by name missed a certificate from a clock that was ahead](bugs/bug-revocation-depends-on-clocks.md)
 - [A running client accepted a revoked server after `context refresh`](bugs/bug-revocation-needs-client-restart.md)
 - [A revocation was reported done and had no effect](bugs/bug-revocation-without-effect.md)
+- [`access revoke` said that an admin reaches no log](bugs/bug-revoke-claims-to-restrict-admin.md)
 - [A revoked node kept its roles](bugs/bug-revoked-node-keeps-its-roles.md)
 - [`context refresh` and `cert renew` locked an application out of its files](bugs/bug-rewritten-file-loses-its-owner.md)
+- [A right was checked when a request arrived, not where it took effect](bugs/bug-right-checked-before-the-body.md)
 - [No check completed while the log refused appends](bugs/bug-role-default-unseen-while-log-refuses-writes.md)
 - [Two runbooks waited for a day after a loss](bugs/bug-runbook-waits-for-a-past-loss.md)
 - [A running witness kept the epochs that an override had lost](bugs/bug-running-witness-keeps-lost-epochs.md)
 - [The Go runtime's exit status ended a recovery](bugs/bug-runtime-exit-ends-recovery.md)
 - [An appointee led with less log than it had reported](bugs/bug-scan-shortens-appointed-log.md)
+- [The scanner missed a changed default on PostgreSQL 18](bugs/bug-scanner-misses-default-on-18.md)
 - [A second `archive release` on an idle log had no effect](bugs/bug-second-archive-release-ignored.md)
+- [A second fence left the replica of the first unfenced](bugs/bug-second-fence-leaves-first-replica.md)
 - [The second loss of a released object was not recorded](bugs/bug-second-loss-in-a-gap.md)
 - [A second restore left out the logs that the first had not archived yet](bugs/bug-second-restore-omits-logs.md)
 - [A disk of an earlier restore replaced a committed epoch](bugs/bug-second-restore-reuses-raft-terms.md)
@@ -494,9 +586,14 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A second start took inferred terms for exact ones](bugs/bug-second-start-trusts-inferred-terms.md)
 - [Seeds that failed at 12a52cf](bugs/bug-seeds-that-failed-at-12a52cf.md)
 - [A large WAL record stalled `postgres serve`](bugs/bug-serve-large-record.md)
+- [A server could return before its port was free](bugs/bug-serve-returns-before-its-port-is-free.md)
+- [`postgres setup` could block the commits of a database that has standbys](bugs/bug-setup-beside-other-standbys.md)
+- [`setup --apply` could not correct a `NOINHERIT` role](bugs/bug-setup-cannot-correct-noinherit-role.md)
+- [`setup --apply` could block every commit](bugs/bug-setup-reload-blocks-commits.md)
 - [A shorter window of a member hid trimmed records without a refusal](bugs/bug-shorter-window-hides-trimmed-records.md)
 - [A silent member could be removed with log that it had just copied](bugs/bug-silent-member-leaves-with-unreported-log.md)
 - [The simulated operator gave no `--trust-disks` after damage in the journal](bugs/bug-simulated-operator-ignores-journal-damage.md)
+- [The simulator expected the ledger to survive an override of the witnesses](bugs/bug-simulator-expects-holds-after-abandoned-epochs.md)
 - [The simulator expected the loss of log that no window was owed](bugs/bug-simulator-expects-unreported-loss.md)
 - [The simulator did not count a bit flip in an unsaved segment as a cause of loss](bugs/bug-simulator-omits-flip-in-unsaved-segment.md)
 - [Reads by time started too early on a former primary](bugs/bug-since-on-former-primary.md)
@@ -514,6 +611,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A slow store served no read, whatever its timeout](bugs/bug-slow-store-serves-no-read.md)
 - [Slow uploads stopped other writers](bugs/bug-slow-uploads-stall-other-writers.md)
 - [Witnesses whose disks are all very slow elect no leader (open)](bugs/bug-slow-witness-disks-elect-no-leader.md)
+- [A disk that filled fast lost a second log's small hold](bugs/bug-small-hold-is-dropped-needlessly.md)
 - [A snapshot of the database's disk displaced the database](bugs/bug-snapshot-displaces-database.md)
 - [A snapshot above one frame admitted no witness](bugs/bug-snapshot-exceeds-a-frame.md)
 - [A spare's remembered alias admitted a disk snapshot](bugs/bug-spare-alias-admits-snapshot.md)
@@ -527,9 +625,12 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A stored recovery plan deposed a primary that had returned](bugs/bug-stale-recovery-plan.md)
 - [A stalled upload was called malformed](bugs/bug-stalled-body-is-malformed.md)
 - [A log that saved nothing stopped the other logs of its host](bugs/bug-stalled-log-blocks-the-host.md)
+- [The commits of a stalled log delayed those of another](bugs/bug-stalled-log-delays-commits.md)
 - [An archived object whose reads hung counted as a copy](bugs/bug-stalled-object-counts-as-a-copy.md)
 - [A standby's backup was refused for its padding, or accepted unchecked](bugs/bug-standby-backup-checks.md)
 - [A standby's connection kept an asynchronous default through its promotion](bugs/bug-standby-connection-keeps-async-default.md)
+- [A restored standby replayed `CREATE TABLESPACE` in the live database's directory](bugs/bug-standby-overwrites-live-tablespace.md)
+- [A lagging standby released records by a commit that it lacked](bugs/bug-standby-releases-by-a-commit-it-lacks.md)
 - [A standby replayed abandoned WAL after an outage of the log](bugs/bug-standby-replays-abandoned-timeline.md)
 - [A restart of the log's standbys made the fence refuse](bugs/bug-standby-restart-makes-the-fence-refuse.md)
 - [A standby that stores small segments on a busy disk does not catch up](bugs/bug-standby-stores-small-segments-slowly.md)
@@ -546,25 +647,32 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A suspend of the primary's machine starved its asynchronous standbys](bugs/bug-suspend-starves-async-standbys.md)
 - [An overloaded cluster cancels a switchover (open)](bugs/bug-switchover-canceled-under-overload.md)
 - [A switchover made a running standby detach its log](bugs/bug-switchover-detaches-late-standby.md)
+- [`policy set sync_sites 2` ended while records were in one site](bugs/bug-sync-sites-counts-a-lagging-standby.md)
 - [A tail reader was throttled when only processors were short](bugs/bug-tail-reader-loses-its-credit.md)
+- [`--target-lsn` ignored trailing text, and `--target-time` refused ordinary times](bugs/bug-target-flags-misread.md)
 - [`restore-wal` refused targets that PostgreSQL accepts](bugs/bug-target-time-formats.md)
 - [A test took a lagging standby for a failure](bugs/bug-test-took-a-lagging-standby-for-a-failure.md)
-- [A server could return before its port was free](bugs/bug-serve-returns-before-its-port-is-free.md)
-- [A failover could empty the log of a member of the commit set](bugs/bug-truncation-empties-a-commit-set-log.md)
 - [Queued ticks made each round of a busy node longer than the last](bugs/bug-ticks-pile-up.md)
 - [A read by time called existing log released](bugs/bug-time-called-released.md)
+- [TIME LEFT was too long by the number of active logs](bugs/bug-time-left-ignores-other-logs.md)
 - [One wrong read of the journal cut off a log's last flush](bugs/bug-transient-read-of-a-shared-page.md)
 - [The trap was not checked unless the server was an ancestor of restore-wal](bugs/bug-trap-unchecked-without-ancestor.md)
 - [Trials for the commit set made standbys flap between their relay and the primary](bugs/bug-trial-cancels-relay.md)
 - [A trim deleted the last copy of an emptied member's window](bugs/bug-trim-after-unreported-disk-loss.md)
+- [A trim called an acknowledged offset unsaved](bugs/bug-trim-calls-a-saved-offset-unsaved.md)
+- [A trim did not end the refusal at max_bytes](bugs/bug-trim-does-not-clear-max-bytes.md)
 - [One witness address failed every `Trim`](bugs/bug-trim-fails-on-one-rejecting-witness.md)
+- [A trim outlived the snapshot before it](bugs/bug-trim-outlives-its-snapshot.md)
 - [A trim never passed a frozen witness](bugs/bug-trim-stays-on-frozen-witness.md)
 - [A trim deleted the last intact copy of a member's window](bugs/bug-trim-trusts-unread-copy.md)
 - [Trims evicted operators' changes from the history](bugs/bug-trims-evict-history.md)
 - [Regular trims blocked other changes](bugs/bug-trims-starve-other-changes.md)
 - [A truncated segment returned from the journal, and the log opened empty](bugs/bug-truncated-segment-returns-from-the-journal.md)
+- [A failover could empty the log of a member of the commit set](bugs/bug-truncation-empties-a-commit-set-log.md)
 - [A node panicked when a truncation overtook the search for its intact end](bugs/bug-truncation-overtakes-intact-end.md)
 - [A failed rename stopped a node that discarded log](bugs/bug-truncation-rename-fails.md)
+- [A truncation during an outage of reads zeroed saved log](bugs/bug-truncation-writes-zeros-back.md)
+- [After a rollback of all witnesses, two logs got one name, and a writer followed the renamed one](bugs/bug-two-logs-get-one-name.md)
 - [A receiver of another log confirmed commits after a fence](bugs/bug-two-logs-share-a-standby-name.md)
 - [One lost witness stopped an intact majority](bugs/bug-unapplied-voters-block-election.md)
 - [A crash dropped the hold of a bad object while no witness majority ran](bugs/bug-uncommitted-hold-is-dropped.md)
@@ -574,23 +682,28 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Unflushed log counted as a copy](bugs/bug-unflushed-log-counts-as-a-copy.md)
 - [Unit tests failed on a slow or paused machine](bugs/bug-unit-tests-depend-on-host-speed.md)
 - [A server without any proof could continue the log](bugs/bug-unproven-server-attaches.md)
+- [One unreadable object blocked all backups, or went unnoticed](bugs/bug-unreadable-backup-object.md)
 - [An unreadable gap record was a permanent loss](bugs/bug-unreadable-gap-record.md)
 - [A gap that the store has not recorded was not told from a loss](bugs/bug-unrecorded-gap.md)
 - [A member without a report left before the other copies were verified](bugs/bug-unreported-member-leaves-unverified.md)
 - [A member without a report left with the last copy of another member's window](bugs/bug-unreported-member-leaves-with-last-copy.md)
+- [A node acknowledged writes in a role that it had failed to store](bugs/bug-unstored-role-acknowledges.md)
 - [An upgrade dropped a hold that was in the archive](bugs/bug-upgrade-drops-an-archived-hold.md)
 - [A node that is upgraded on a full volume serves no read (open)](bugs/bug-upgrade-on-a-full-volume-serves-no-read.md)
 - [After the upgrade, a returning site undid an override of 12a52cf](bugs/bug-upgrade-undoes-an-override.md)
 - [An uploader released log that it had just copied for the archive](bugs/bug-uploader-releases-copied-hole.md)
+- [A moved or restored archive lost its backups unnoticed (D3)](bugs/bug-url-change-strands-backups.md)
 - [`verify` called a truncated archive intact before an uploader had reported](bugs/bug-verify-before-the-first-listing.md)
 - [`verify` called an archive intact whose last objects were deleted](bugs/bug-verify-misses-last-objects.md)
 - [`verify` could take one member's digests for another's](bugs/bug-verify-reads-another-member.md)
 - [`verify` read nothing of a detached log](bugs/bug-verify-skips-detached-log.md)
 - [A fence that waited did not check the old primary again](bugs/bug-waiting-fence-ignores-later-report.md)
 - [Appends waited over 200 ms on a host that was short of processor time](bugs/bug-waits-over-200-ms-on-a-busy-host.md)
+- [An override that gave up the whole archive raised no alert](bugs/bug-whole-fork-raises-no-alert.md)
 - [A node quarantined its whole log on weak evidence](bugs/bug-whole-log-quarantined.md)
 - [A window change stopped a standby's release of log while another needed a resync](bugs/bug-window-change-pins-absent-log.md)
 - [A window that grew while members were cut off was followed by a recorded loss](bugs/bug-window-grows-while-members-are-cut-off.md)
+- [After an override, the primary reported its windows from the lost end of the log](bugs/bug-windows-are-measured-from-a-lost-end.md)
 - [Windows that change between power cuts were followed by a recorded loss](bugs/bug-windows-change-between-power-cuts.md)
 - [The fence accepted an exception that the operator had withdrawn](bugs/bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bugs/bug-witness-exits-with-zero.md)
