@@ -40,7 +40,7 @@ Only the last was built.
 - A lagging standby keeps trimmed or committed log for as long as it lags. A current asynchronous one releases up to about a second later.
 - One more write of the metadata for each trim, on each standby outside the commit set.
 - An override may undo a trim that lost nothing, if that was committed in the last second or after the primary had died. The plan says so.
-- The delay works at cluster version 1, but the override reverts a trim only from version 2 on, since it needs the report.
+- The delay works at cluster version 1, but the override reverts a trim only from version 2 on, since it needs the report. Before that, its plan names the records that the trim takes.
 
 ## What a model tester found in the first version
 

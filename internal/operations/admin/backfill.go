@@ -230,11 +230,16 @@ func (s *Status) findMissingAfterOverride(appointee ids.MemberID) []topology.Off
 	return missing
 }
 
-// findReleasedByRevertedTrim returns the records that the override untrims, and that a standby short of space has released early.
+// findReleasedByRevertedTrim returns the records that the override untrims, and that no reachable holder has.
+// Before the finalization it untrims none, so a trim beyond the appointee's end takes its whole log.
 func (s *Status) findReleasedByRevertedTrim(appointee ids.MemberID) (released topology.OffsetRange, isFound bool) {
 	configuration, node := s.Configuration, s.getReports().Nodes[appointee]
-	if node == nil || !node.Report.Applied.IsKnown || !configuration.Policy.History.UntilTrim {
+	if node == nil || !configuration.Policy.History.UntilTrim {
 		return released, false
+	}
+	if !node.Report.Applied.IsKnown {
+		released = topology.OffsetRange{First: max(node.Report.First.Offset, configuration.ForcedTrimOffset), End: node.Report.End.Offset}
+		return released, released.First < released.End && released.End <= configuration.TrimOffset
 	}
 	first := max(node.Report.Applied.Trim, configuration.ForcedTrimOffset)
 	if unowed, isUnowed := configuration.GetAbandonedRanges().FindOffset(first); isUnowed {

@@ -52,6 +52,9 @@ func TestRecoveryPlanNamesTheHistoryThatNoSurvivorHas(t *testing.T) {
 			cluster.configuration.HasConsumers = true
 			cluster.processes["east-1"].Node.LastPlan = &wire.LastPlan{Epoch: 2, HeldOffset: new(ids.Offset(70))}
 		},
+		"offsets 9000000 to 9999999": func(cluster *fakeCluster) { // Before the finalization, no standby reports the trim that it has applied.
+			cluster.configuration.Policy.History, cluster.configuration.TrimOffset = topology.HistoryWindow{UntilTrim: true}, savedPoint.Offset
+		},
 		"offsets 80 to 8999999": func(cluster *fakeCluster) { // The standbys have released log by a trim that they have not reached.
 			cluster.configuration.Policy.History, cluster.configuration.TrimOffset = topology.HistoryWindow{UntilTrim: true}, savedPoint.Offset
 			for _, name := range []string{"east-1", "east-2"} {

@@ -7,6 +7,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/placement"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/version"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
 	"github.com/epochlog/epochlog/internal/witness"
@@ -359,6 +360,10 @@ func (p planner) describeOverride() {
 	if reverted := p.next.TrimOffset; reverted < min(p.previous.TrimOffset, evidence.EndOffset) {
 		p.addNote("the trim before offset %d is undone, because %s may lack the records that preceded it; the log is trimmed before offset %d again",
 			p.previous.TrimOffset, evidence.Appointee, reverted)
+	} else if reverted > p.next.ForcedTrimOffset && !version.GateAppliedOffsets.IsOpen(p.previous.GetActiveVersion()) &&
+		(evidence.EndOffset < evidence.KnownSavedOffset || evidence.EndOffset <= p.previous.TrimOffset) {
+		p.addRisk("the upgrade is not finalized, so the trim stays and deletes the records before offset %d, although %s may lack the snapshot that preceded it; "+
+			"to keep them, copy its data_directory first", reverted, evidence.Appointee)
 	}
 	p.describeSurvivingHistory(evidence.EndOffset)
 	p.addNote("a node that returns quarantines the log that diverges from the new term")
