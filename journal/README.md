@@ -63,6 +63,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [idle-cpu](idle-cpu.md) | What does a cluster without clients spend CPU time on? |
 | [coverage](coverage.md) | Which log must be kept, who has it, and how does every guard and prediction read one account? |
 | [release-order](release-order.md) | How does a trim or a consumer's commit wait for the log that justified it? |
+| [readiness](readiness.md) | Who decides whether a standby could lead or be synchronous now? |
 | **Storage** | |
 | [flush-path](flush-path.md) (partly replaced) | Which system calls, write sizes and file preparation give the fastest flush? |
 | [log-recovery](log-recovery.md) | How does recovery tell a torn tail from damage? |
@@ -457,6 +458,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A pipeline continued after a record of another stream](bugs/bug-pipeline-borrows-a-cursor.md)
 - [A pipeline's callbacks came out of order](bugs/bug-pipeline-callbacks-out-of-order.md)
 - [Unencrypted objects were accepted in place of encrypted ones](bugs/bug-plaintext-replaces-encrypted-objects.md)
+- [Planned steps stopped writes, because a running member counted as able to serve](bugs/bug-planned-steps-stop-writes.md)
 - [Plans ignored consumers](bugs/bug-plans-ignore-consumers.md)
 - [The recovery plan and `check --assume-lost` overlooked missing history](bugs/bug-plans-ignore-missing-history.md)
 - [A polling reader never left a frozen node](bugs/bug-polling-reader-stays-on-frozen-node.md)
@@ -703,6 +705,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A node quarantined its whole log on weak evidence](bugs/bug-whole-log-quarantined.md)
 - [A window change stopped a standby's release of log while another needed a resync](bugs/bug-window-change-pins-absent-log.md)
 - [A window that grew while members were cut off was followed by a recorded loss](bugs/bug-window-grows-while-members-are-cut-off.md)
+- [After an override, a node measured its window from the end that was given up](bugs/bug-window-measured-from-abandoned-end.md)
 - [After an override, the primary reported its windows from the lost end of the log](bugs/bug-windows-are-measured-from-a-lost-end.md)
 - [Windows that change between power cuts were followed by a recorded loss](bugs/bug-windows-change-between-power-cuts.md)
 - [The fence accepted an exception that the operator had withdrawn](bugs/bug-withdrawn-acceptance-counts.md)
