@@ -8,6 +8,8 @@
 
 **Fix.** A new set-up of `default` refuses each name that starts with `epochlog_`. An existing one keeps its name, and `attach` then refuses the named log.
 
-**Cost.** None.
+The same happens with `default` of a second cluster, which no name can prevent. So the receiver of an empty log never takes a slot that it has seen another live client hold, unless that client reports to its own log. It remembers that only while it runs.
 
-**Test.** `TestPostgresNamedLogTakesNoNameOfAnotherLog`, `TestPostgresNamedLogIsNotAttachedWhileDefaultHasItsName`
+**Cost.** To move a database to a new log while the old receiver still runs, drop the slot after stopping that.
+
+**Test.** `TestPostgresNamedLogTakesNoNameOfAnotherLog`, `TestPostgresNamedLogIsNotAttachedWhileDefaultHasItsName`, `TestPostgresReceiverOfAnotherClusterTakesNoSlotAfterAFence`

@@ -3,8 +3,10 @@ package postgres
 import (
 	"log/slog"
 	"sync"
+	"syscall"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/postgres/receiver"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -83,4 +85,20 @@ func TestPostgresFenceRefusesWhileAnotherLogHasTheSlot(t *testing.T) {
 	f.startUnawareReceiver(primary, "epochlog_orders")
 	primary.execute("INSERT INTO commits VALUES (1)")
 	f.expectStatus(3, "has confirmed WAL that this log lacks", "", "postgres", "fence", "--log", "orders")
+}
+
+func TestPostgresReceiverOfAnotherClusterTakesNoSlotAfterAFence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology())
+	primary, first := f.startPrimary()
+	other := clustertest.Start(t, nil)
+	startReceiver(t, other.GetContextPath(), primary).awaitOutput("is not of this log")
+	f.cluster.MustRun("", "postgres", "fence")
+	first.awaitOutput("timeline 1 is fenced")
+	commit := primary.startCommit("INSERT INTO commits VALUES (1)")
+	primary.awaitCondition("count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND state_change < now() - interval '1 s'")
+
+	first.stop(syscall.SIGTERM)
+	primary.execute("SELECT pg_drop_replication_slot('epochlog')")
+	require.NoError(t, <-commit)
 }

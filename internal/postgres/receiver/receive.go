@@ -78,6 +78,7 @@ type receiver struct {
 	// rivalStart is where the timeline of a server began that was open while another receiver streamed.
 	rivalStart walformat.Position
 	refusal    refusalPeriod
+	slotOwner  slotOwner
 	// unsavedScan is the progress through the WAL of a refused source.
 	unsavedScan commitcheck.UnsavedScan
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
@@ -140,7 +141,9 @@ func (r *receiver) run(ctx context.Context, dsns ...string) error {
 		cancel()
 		// Asking the log, not the server, finds the slot free at once and fills no server log with errors.
 		for hasOtherReceiver := pgserver.HasSQLState(err, pgserver.StateObjectInUse); hasOtherReceiver; {
-			hasOtherReceiver = r.reports.sendReport(ctx)
+			if hasOtherReceiver = r.reports.sendReport(ctx); hasOtherReceiver {
+				r.slotOwner = slotOwner{} // It is of this log.
+			}
 		}
 	}
 }
@@ -355,16 +358,26 @@ func (r *receiver) findStartIn(
 			}
 		}
 	}
-	isSlotInvalidated := r.invalidatedAt == dsn.GetAddress(source.Conn)
-	if r.invalidatedAt = ""; isSlotInvalidated {
-		if err := pglogrepl.DropReplicationSlot(ctx, source.Conn, quoteSlot(r.options.Slot), pglogrepl.DropReplicationSlotOptions{}); err != nil {
-			return resumed, state, err
-		}
-	}
-	if err = source.PrepareSlot(ctx, quoteSlot(r.options.Slot)); err == nil && isEmpty {
+	if err = r.prepareSlot(ctx, source, isEmpty); err == nil && isEmpty {
 		resumed, err = planStart(a.EndOffset, primary, source)
 	}
 	return resumed, state, err
+}
+
+// prepareSlot is pgserver.Server.PrepareSlot, unless an empty log would take the slot from another. It replaces an invalidated one.
+func (r *receiver) prepareSlot(ctx context.Context, source *pgserver.Server, isLogEmpty bool) error {
+	if isLogEmpty {
+		if err := r.slotOwner.checkSlot(ctx, source, r.options.Slot); err != nil {
+			return err
+		}
+	}
+	isSlotInvalidated := r.invalidatedAt == dsn.GetAddress(source.Conn)
+	if r.invalidatedAt = ""; isSlotInvalidated {
+		if err := pglogrepl.DropReplicationSlot(ctx, source.Conn, quoteSlot(r.options.Slot), pglogrepl.DropReplicationSlotOptions{}); err != nil {
+			return err
+		}
+	}
+	return source.PrepareSlot(ctx, quoteSlot(r.options.Slot))
 }
 
 // checkRefusedSource checks the settings of the server at the last source's address, and adds the result to refusal.
