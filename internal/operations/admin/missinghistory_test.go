@@ -99,3 +99,11 @@ func TestPredictionCountsNoFormerArchive(t *testing.T) {
 	survivor.Archive, survivor.ArchiveExtent = &wire.ArchiveReport{Generation: 1}, &wire.ArchiveExtent{Ranges: archived}
 	expectEqual(t, "the missing records", "offsets 9000000 to 9998999", topology.FormatRanges(predictLog(cluster.getStatus(), "main").MissingRanges))
 }
+
+func TestPredictionOfAnOverrideUndoesTheCommitsThatTheSurvivorsLack(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.configuration.HasConsumers = true
+	cluster.processes["main-1"].Node.LastPlan = &wire.LastPlan{Epoch: 2, HeldOffset: new(savedPoint.Offset)}
+	cluster.processes["east-1"].Node.LastPlan = &wire.LastPlan{Epoch: 1, HeldOffset: new(ids.Offset(70))}
+	expectEqual(t, "the missing records", "offsets 70 to 8999999", topology.FormatRanges(predictLog(cluster.getStatus(), "main").MissingRanges))
+}

@@ -94,7 +94,13 @@ func predictLog(status *Status, site string) LogPrediction {
 	prediction := LogPrediction{Name: status.Log}
 	missing := status.getCoverage().FindMissing(func(member *topology.Member) bool { return member.Site != site })
 	prediction.SiteLossPrediction = view.PredictSiteLoss(site, isRunning, status.listMemberFaults(), view.IsFailoverPaused(status.Time), missing)
-	if prediction.Outcome != topology.OutcomeNeedsOverride || len(missing) > 0 {
+	if prediction.Outcome != topology.OutcomeNeedsOverride {
+		return prediction
+	}
+	if planned := predictMissingAfterOverride(status, site); len(planned) > 0 {
+		prediction.MissingRanges = planned
+	}
+	if len(prediction.MissingRanges) > 0 {
 		return prediction
 	}
 	for _, member := range status.Members {
@@ -104,6 +110,21 @@ func predictLog(status *Status, site string) LogPrediction {
 		}
 	}
 	return prediction
+}
+
+// predictMissingAfterOverride returns the MissingRanges of the recovery plan that the loss of site would need.
+// The override undoes the trims and the consumers' commits that the longest surviving log lacks.
+func predictMissingAfterOverride(status *Status, site string) []topology.OffsetRange {
+	remaining := *status
+	remaining.primary = nil
+	remaining.Members = slices.DeleteFunc(slices.Clone(status.Members), func(member MemberStatus) bool { return member.Site == site || member.node == nil })
+	if len(remaining.Members) == 0 {
+		return nil
+	}
+	appointee := slices.MaxFunc(remaining.Members, func(left, right MemberStatus) int {
+		return cmp.Or(cmp.Compare(left.node.Report.LastTerm, right.node.Report.LastTerm), cmp.Compare(left.node.Report.End.Position, right.node.Report.End.Position))
+	})
+	return remaining.findMissingAfterOverride(appointee.ID)
 }
 
 // isMemberRunning also trusts the primary's connection, since a busy node may miss one status request.
