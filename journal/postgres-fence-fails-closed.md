@@ -33,6 +33,7 @@ A pinned server that is restarted with other options, commits and is lost looks 
 | A new primary compares its staleness as a standby with a limit, and marks the log (kept) | The mark outlasts later switchovers. A standby's own restart does not count, since it is fresh again before it leads. |
 
 The limit is `failure_timeout` and 15 s. A failover takes about 2 s, and the loss of a site took 7.5 s in the tester's run. A pause of the primary's process counts too.
+I assumed that a primary which cannot save leaves its standbys stale. It does not, as a second model tester showed: what its receiver had found was lost with it. So `Ship` now says that the primary is blocked, from cluster version 2 on, and that time counts too. A primary that stays marks such a period unless the receiver is its own.
 The mark is a stored exception, `unobserved`. So it needs no new encoding, works before `upgrade finalize`, and makes the fence of 0.4.0 refuse as well. Fences and new sessions wait until it is stored.
 
 A power cut is such an outage, and Patroni then starts the old primary as a standby, which no receiver attaches to. Without a further proof, each power cut would need an operator.

@@ -12,41 +12,51 @@ import (
 )
 
 const (
-	// maxFailoverDelay is how much longer than failure_timeout a log may lack a primary before that is an outage.
+	// maxFailoverDelay is how much longer than failure_timeout a log may accept no writes before that is an outage.
 	maxFailoverDelay = 15 * time.Second
 	// outagePollInterval spaces the tests of whether an outage has been recorded.
 	outagePollInterval = 10 * time.Millisecond
 )
 
-// followsOutage reports whether a node that has just become the primary cannot show that the log had one until shortly before.
-// staleness is that of its last view as a standby, and end is the end of its log.
-func followsOutage(configuration *topology.View, staleness time.Duration, end ids.Offset) bool {
+// isOutage reports whether a log that has accepted no writes for duration must record that.
+func isOutage(configuration *topology.View, duration time.Duration) bool {
+	return configuration != nil && configuration.LogKind == topology.LogKindPostgres && duration > configuration.FailureTimeout+maxFailoverDelay
+}
+
+// followsOutage is isOutage for a node that has just become the primary. duration is what it has seen as a standby,
+// and end is the end of its log.
+func followsOutage(configuration *topology.View, duration time.Duration, end ids.Offset) bool {
 	switch {
-	case configuration == nil || configuration.LogKind != topology.LogKindPostgres || end == 0:
+	case !isOutage(configuration, duration) || end == 0:
 		return false
-	case configuration.ForcedTerm == configuration.Term && staleness != wire.UnknownStaleness:
+	case configuration.ForcedTerm == configuration.Term && duration != wire.UnknownStaleness:
 		return false // The operator has given up what this node lacks.
 	case configuration.ForcedTerm == 0 && configuration.ReusedOffset != nil && end <= *configuration.ReusedOffset+1:
 		return false // So has a restore, to which nothing was appended yet.
 	}
-	return staleness > configuration.FailureTimeout+maxFailoverDelay
+	return true
 }
 
 // reviewOutage takes each view before it is published.
 func (r *Replica) reviewOutage(view *readview.View) {
-	if view.IsPrimary == r.view.IsPrimary {
-		return
+	switch previous, now := &r.view, view.TakenAt; {
+	case view.IsPrimary != previous.IsPrimary:
+		duration := wire.UnknownStaleness
+		if !previous.TakenAt.IsZero() {
+			duration = max(previous.AgeTo(now).Lag.Staleness, previous.Blockage.GetDuration(now))
+		}
+		r.hasUnrecordedOutage.Store(view.IsPrimary && followsOutage(r.core.GetView(), duration, r.disk.Log.GetState().End.Offset))
+	case view.IsPrimary && previous.Blockage.IsBlocked && !view.Blockage.IsBlocked:
+		// The receiver in this process has gone on checking the server. Another may have been lost with what it had found.
+		if configuration := r.core.GetView(); isOutage(configuration, previous.Blockage.GetDuration(now)) && configuration.Database == nil {
+			r.hasUnrecordedOutage.Store(true)
+		}
 	}
-	staleness := wire.UnknownStaleness
-	if !r.view.TakenAt.IsZero() {
-		staleness = r.view.AgeTo(view.TakenAt).Lag.Staleness
-	}
-	r.hasUnrecordedOutage.Store(view.IsPrimary && followsOutage(r.core.GetView(), staleness, r.disk.Log.GetState().End.Offset))
 }
 
 // NotePause takes a time for which the process has not run.
 func (r *Replica) NotePause(duration time.Duration) {
-	if view := r.GetReadView(); view.IsPrimary && followsOutage(r.GetConfiguration(), duration, view.Saved.Offset) {
+	if isOutage(r.GetConfiguration(), duration) && r.GetReadView().IsPrimary {
 		r.hasUnrecordedOutage.Store(true)
 	}
 }

@@ -2,8 +2,10 @@ package postgres
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
@@ -92,4 +94,36 @@ func TestPostgresFenceSeesAnExceptionOfASpareWithAnotherAddress(t *testing.T) {
 	require.NoError(t, f.cluster.Resume(dataNodeNames...))
 	f.awaitStoredText(`"role:postgres"`)
 	f.expectStatus(3, "--accept-async 'role:postgres'", "", "postgres", "fence")
+}
+
+func TestPostgresLogThatLongRefusesWritesEndsTheProof(t *testing.T) {
+	t.Parallel()
+	for _, isAttached := range []bool{true, false} {
+		t.Run(fmt.Sprint("isAttached=", isAttached), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, clustertest.NewStableTopology())
+			var loseReceiver func()
+			var primaryName string
+			primary := f.startCheckedPrimary(func(primary *server) {
+				if isAttached {
+					f.attachAsDocumented(primary)
+					loseReceiver = func() { require.NoError(t, f.cluster.Kill(primaryName)) }
+				} else {
+					receiver := f.startReceiver(primary)
+					loseReceiver = func() { receiver.stop(syscall.SIGKILL) }
+				}
+			})
+			// One standby stays, and goes on hearing from the log's primary.
+			primaryName = f.cluster.AwaitHealthy().Primary
+			stoppedNames := slices.DeleteFunc(slices.Clone(dataNodeNames), func(name string) bool { return name == primaryName })[1:]
+			require.NoError(t, f.cluster.Kill(stoppedNames...))
+			f.cluster.AwaitStatus("writes are refused", func(status *admin.Status) bool { return !status.Writable && status.Primary == primaryName })
+			time.Sleep(f.cluster.GetStatus().Configuration.FailureTimeout + 16*time.Second)
+			primary.stop(syscall.SIGQUIT)
+			loseReceiver()
+			require.NoError(t, f.cluster.Start(stoppedNames...))
+			f.cluster.AwaitStatus("writes are accepted", func(status *admin.Status) bool { return status.Writable })
+			f.expectStatus(3, unobservedReason, "", "postgres", "fence")
+		})
+	}
 }

@@ -21,6 +21,7 @@ type View struct {
 	Saved       ids.Point
 	Lag         wire.Lag
 	IsPrimary   bool
+	Blockage    Blockage
 	history.Catalog
 
 	TakenAt time.Time
@@ -37,6 +38,21 @@ type View struct {
 	Refusal *wire.Error
 	// period is set on a quiescent replica, which publishes no view for a heartbeat.
 	period *quiescence.Period
+}
+
+// Blockage says whether the log's primary refuses appends, as far as the node knows.
+type Blockage struct {
+	IsBlocked bool
+	// Since is a time at which it still accepted them, or zero if the node knows none.
+	Since time.Time
+}
+
+// GetDuration returns 0 unless the primary is blocked.
+func (b Blockage) GetDuration(now time.Time) time.Duration {
+	if !b.IsBlocked {
+		return 0
+	}
+	return MeasureStaleness(b.Since, now)
 }
 
 // SetQuiescence makes the staleness follow the heartbeats of period, which may be nil.

@@ -72,6 +72,7 @@ type follower struct {
 	// catchUpTarget is the first saved position heard since reads were stopped, unless requireVerifiedPrefix set it.
 	catchUpTarget ids.Position
 	freshness     readview.Freshness
+	blockage      readview.Blockage
 	keepalive     timer
 	lazyFlush     timer
 	ackPath       routing.AckPath
@@ -132,6 +133,9 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 	f.limits, f.limitsEnd = ship.Limits, cmp.Or(ship.Saved.Position, ids.UnboundedPoint.Position)
 	f.echo, f.urgent, f.isBulk, f.primaryFirst = ship.Stamp, ship.Urgent, ship.IsBulk, ship.First
 	f.echoedAt, f.arrivingBytes = now, 0
+	if ship.IsBlocked != f.blockage.IsBlocked {
+		f.blockage = readview.Blockage{IsBlocked: ship.IsBlocked, Since: f.freshness.GetFreshTime()}
+	}
 	f.observeContention(now, ship)
 	state := node.log.GetState()
 	if ship.Saved.Position > 0 {

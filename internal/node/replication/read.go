@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/readview"
@@ -24,8 +25,10 @@ func (n *Node) GetReadView(now time.Time) readview.View {
 	view.HasLog = n.saved.Position > 0 || n.log.GetState().End.Position > 0 || len(n.log.ListDetached()) > 0
 	if n.primary != nil {
 		view.Lag.Staleness = readview.MeasureStaleness(n.primary.getFreshTime(), now)
+		view.Blockage = readview.Blockage{IsBlocked: n.primary.refusal != nil, Since: cmp.Or(n.primary.blockedSince, now)}
 	} else {
 		view.Lag = readview.MeasureLag(n.saved, n.follower.primarySaved, n.follower.freshness.GetStaleness(now))
+		view.Blockage = n.follower.blockage
 	}
 	view.SetQuiescence(n.period)
 	switch {

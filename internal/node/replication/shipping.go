@@ -173,6 +173,7 @@ func (p *primary) fillShip(now time.Time, s *standby) bool {
 		Stamp: p.node.getStamp(now), Urgent: s.isFedAtOnce(), IsLinkTest: s.rejoin.IsTesting(),
 		Limits: s.order.Limits, First: p.copyStart.Position,
 		Echo: s.ack.Stamp, EchoDelay: now.Sub(s.ackedAt), IsDiskShared: p.sharesDiskWithCommits(now, s), IsBulk: p.node.isBulk(now),
+		IsBlocked: p.refusal != nil, ClusterVersion: p.node.cluster.GetActiveVersion(),
 	}
 	if p.isSavedKnown() {
 		frame.Ship.Saved = p.node.saved

@@ -22,6 +22,8 @@ const (
 	GateRehearsalSourceState
 	// GateImplicitGrants: a revocation from a name without grants leaves it at most read and append.
 	GateImplicitGrants
+	// GateBlockedPrimary tells the standbys that their primary refuses appends.
+	GateBlockedPrimary
 	// GateCoverage has only fields of reports and requests, which an older build ignores. They are written at any version.
 	GateCoverage
 	// GateReaderOverride is a field of a read, which an older node ignores, and a temporary file. Both are written at any version.
@@ -68,6 +70,8 @@ type Definition struct {
 var Gates = [...]Definition{
 	GateBackupDescriptorCopy: {Since: 2, Additions: []string{"postgres/backup.descriptorCopyName"}},
 	GateLogIdentity:          {Since: 2, Additions: []string{"protocol/wire.SurveyEntry.created_at"}},
+
+	GateBlockedPrimary: {Since: 2},
 
 	GateDiskGrowth: {Since: 2, Additions: []string{
 		"protocol/wire.NodeStatus.other_logs", "protocol/wire.DiskGrowth.bytes_per_second",

@@ -86,8 +86,12 @@ type Ship struct {
 	// IsDiskShared is true while commits of other members use the standby's disk.
 	IsDiskShared bool
 	// IsBulk is true while the log is short of bandwidth, so that the standby should write each byte only once.
-	IsBulk  bool
-	Batches []byte
+	IsBulk bool
+	// IsBlocked is true while the primary refuses appends. It needs version.GateBlockedPrimary.
+	IsBlocked bool
+	// ClusterVersion selects the encoding, and is not sent.
+	ClusterVersion version.Cluster
+	Batches        []byte
 }
 
 // ShipPrefixBytes is the size of a Ship frame before its batches, as this build encodes it.
@@ -109,11 +113,12 @@ func (s *Ship) AppendPrefix(buffer []byte, batchBytes int) []byte {
 }
 
 func (s *Ship) appendPrefix(buffer []byte, frameType Type, dataBytes int) []byte {
+	isBlocked := s.IsBlocked && version.GateBlockedPrimary.IsOpen(s.ClusterVersion)
 	return appendFields(appendBinaryHeader(buffer, frameType, shipFixedBytes, dataBytes, s.Log),
 		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Limits.Epoch), uint64(s.Limits.KeepFrom), uint64(s.Limits.PolicyFrom), uint64(s.Limits.OwnFrom),
 		uint64(s.First),
 		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt), encodeFlag(s.IsLinkTest),
-		uint64(s.Echo), uint64(s.EchoDelay), encodeFlag(s.IsDiskShared)|encodeFlag(s.IsBulk)<<1)
+		uint64(s.Echo), uint64(s.EchoDelay), encodeFlag(s.IsDiskShared)|encodeFlag(s.IsBulk)<<1|encodeFlag(isBlocked)<<2)
 }
 
 func (d *LinkDecoder) parseShip(body []byte, isCompressed bool) (*Ship, error) {
@@ -138,7 +143,7 @@ func (d *LinkDecoder) parseShip(body []byte, isCompressed bool) (*Ship, error) {
 		Batches:    batches,
 	}
 	diskFlags := fields.ReadUint64()
-	d.ship.IsDiskShared, d.ship.IsBulk = diskFlags&1 != 0, diskFlags&2 != 0
+	d.ship.IsDiskShared, d.ship.IsBulk, d.ship.IsBlocked = diskFlags&1 != 0, diskFlags&2 != 0, diskFlags&4 != 0
 	if isCompressed {
 		if d.decompressed, err = decompressBatches(d.decompressed, batches); err != nil {
 			return nil, err
