@@ -12,6 +12,8 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/postgres/restore"
+	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
 // commitRow returns a time after that commit, and before the next.
@@ -78,7 +80,7 @@ func TestPostgresRestoreStaysOnOneSideOfAStartOver(t *testing.T) {
 func TestPostgresRestoreResolvesItsTargetOnce(t *testing.T) {
 	t.Parallel()
 	f, _ := newArchivingFixture(t)
-	primary, receiver := f.startPrimary()
+	primary, receiver := f.startPrimary("track_commit_timestamp=on")
 	first := f.createBackup("--dsn", primary.dsn)
 	primary.execute("CREATE DATABASE imaging")
 	beforeDrop := primary.commitRow(1)
@@ -95,10 +97,16 @@ func TestPostgresRestoreResolvesItsTargetOnce(t *testing.T) {
 	f.expectCommandFailure("damaged object", "postgres", "backup", "delete", first, "--yes")
 	require.Equal(t, "the states after the refused deletion", f.listBackups().getStates(first, second), "current damaged")
 
+	committedAt := primary.getValue("SELECT (extract(epoch FROM pg_xact_commit_timestamp(xmin)) * 1e6)::bigint::text FROM commits WHERE id = 1")
 	receiver.stop(syscall.SIGTERM)
 	primary.stop(syscall.SIGQUIT)
 	f.cluster.MustRun("", "postgres", "fence")
-	forked := f.restoreFromArchive(first, "forked", "--target-time", beforeDrop)
+	status, stdout, stderr := f.runRestore("forked", "--target-time", beforeDrop, "--json")
+	require.Equal(t, "the status of the restore, with the messages "+stderr, status, 0)
+	// The receiver may commit an empty transaction at any time.
+	reportedAt := decodeJSON[restore.Recovery](t, stdout).LastCommitTime.UnixMicro()
+	require.Equal(t, "whether the reported commit precedes the last row's", reportedAt < walformat.ParseInteger(committedAt), false)
+	forked := f.startServer("forked").awaitWritable()
 	imaging := *forked
 	imaging.dsn += " dbname=imaging"
 	imaging.expectValue("SELECT current_database()::text", "imaging")

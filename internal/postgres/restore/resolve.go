@@ -58,5 +58,6 @@ func (o *RecoveryOptions) resolveTarget(ctx context.Context, a *logview.View, b 
 	case lastIncluded < b.GetEnd().LSN:
 		return append(listTargetSettings(backup.Target{Timeline: timeline}), "recovery_target=immediate"), nil
 	}
-	return listTargetSettings(backup.Target{LSN: lastIncluded, Timeline: timeline}), nil
+	// It stops before the next record, since PostgreSQL does not report the time of a commit that is the target itself.
+	return append(listTargetSettings(backup.Target{LSN: lastIncluded + 1, Timeline: timeline}), "recovery_target_inclusive=off"), nil
 }
