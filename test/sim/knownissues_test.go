@@ -7,30 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
-	"github.com/epochlog/epochlog/internal/node/replication"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
-
-func TestConsumerChangesDoNotGrowALogWithoutRecords(t *testing.T) {
-	runScenario(t, useLightLoad, func(c *scenario) {
-		c.stopRequests()
-		empty := c.createNamedLog("empty", "all")
-		c.waitFor("the log has a primary", func() bool { n := empty.getNode(empty.getPrimaryHost()); return n != nil && n.isPrimary })
-		maxBytes := c.policy.History.Bytes + 2*c.policy.SegmentBytes
-		for empty.measureLogBytes() < 2*maxBytes {
-			result := empty.callConsumer(replication.ConsumerRequest{Operation: replication.ConsumerCreate, Settings: wire.ConsumerSettings{AtEnd: true}})
-			c.require(result.Refusal == nil, "the creation was refused: %v", result.Refusal)
-			empty.deleteConsumer()
-		}
-		c.runFor(2 * time.Second)
-		c.require(empty.getNewestTimeline().getSavedOffset() == 0, "the log has a record")
-		var err error
-		if keptBytes := empty.measureLogBytes() - int64(empty.getNode(empty.getPrimaryHost()).first); keptBytes > maxBytes {
-			err = fmt.Errorf("the primary keeps %d bytes, expected at most %d", keptBytes, maxBytes)
-		}
-		knownbug.ExpectFailure(t, "Changes of consumers can grow a log that has never had a record", "the primary keeps", err)
-	})
-}
 
 func TestPrimaryWhoseIterationsAreAllSlowDetectsThatItIsCutOff(t *testing.T) {
 	const iterationDuration = 120 * time.Millisecond

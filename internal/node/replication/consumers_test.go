@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
@@ -40,13 +41,18 @@ func TestLogNeverHasBothWALAndAConsumer(t *testing.T) {
 }
 
 func TestResetsCannotGrowALogWithoutRecords(t *testing.T) {
+	t.Run("resets", func(t *testing.T) { repeatUntilRefused(t, ConsumerCreate) })
+	t.Run("deletions and creations", func(t *testing.T) { repeatUntilRefused(t, ConsumerDelete, ConsumerCreate) })
+}
+
+func repeatUntilRefused(t *testing.T, operations ...ConsumerOperation) {
 	f := newConsumerFixture(t)
-	request := &ConsumerRequest{Operation: ConsumerCreate, Name: "billing", Certificate: "owner", Settings: wire.ConsumerSettings{Reset: true}}
 	for f.changeConsumer(ConsumerCreate) == wire.CodeOK {
 		if end := f.log.GetState().End.Position; end > 2*maxEmptyLogBytes {
 			t.Fatalf("the log has %d bytes and no record, and still takes resets", end)
 		}
-		for range 1000 {
+		for _, operation := range slices.Repeat(operations, 1000) {
+			request := &ConsumerRequest{Operation: operation, Name: "billing", Certificate: "owner", Settings: wire.ConsumerSettings{Reset: true}}
 			f.node.SubmitConsumerRequest(f.now, request, func(ConsumerResult) {})
 		}
 	}
