@@ -116,3 +116,20 @@ func (f *fixture) keepLastSegment() {
 	f.log = openLog(f.t)
 	require.NoError(f.t, f.log.Append(tail))
 }
+
+// The former cluster's objects are off the branch of the copy, so only the store's newest branch shows them.
+func TestUploaderRefusesAStoreWithALaterBranch(t *testing.T) {
+	store := new(MemoryStore)
+	former, copied := newFixture(t, store), newFixture(t, store)
+	former.term, copied.term = 9, 2
+	former.appendSegments(3, 2, 10)
+	former.upload(new(Uploader))
+	copied.appendSegments(8, 2, 33)
+	var failure error
+	if err := copied.advance(new(Uploader)); err == nil {
+		failure = errors.New("the store is accepted")
+	} else {
+		require.ErrorIs(t, err, ErrWrongStore)
+	}
+	knownbug.ExpectFailure(t, "A cluster that is started from old images can archive beside a later branch", "is accepted", failure)
+}
