@@ -104,7 +104,16 @@ func SelectLogs(ctx context.Context, selection LogSelection) (logs []ArchivedLog
 				log.Entry.FormatLog(), log.GetCluster(), selection.Cluster))
 		}
 	}
-	return logs, warnings, checkSelectedLogs(selection.Cluster, logs)
+	return logs, warnings, cmp.Or(checkEncryption(logs), checkSelectedLogs(selection.Cluster, logs))
+}
+
+func checkEncryption(logs []ArchivedLog) error {
+	for _, log := range logs {
+		if err := log.CheckEncryption(); err != nil {
+			return fmt.Errorf("%s: %w", log.Entry.FormatLog(), err)
+		}
+	}
+	return nil
 }
 
 func compareArchives(left, right *archive.Snapshot) int {

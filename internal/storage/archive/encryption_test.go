@@ -198,6 +198,9 @@ func TestReaderWithoutTheClusterRefusesPlaintextAfterTheKey(t *testing.T) {
 	upload("", nil)
 	require.NoError(t, os.WriteFile(lastPath, generateBytes(2000), 0o600))
 	require.ErrorContains(t, readRanges(), "accept_unencrypted = true")
+	cluster, err := ReadCluster(t.Context(), store.Store, "") // The store's other logs do not depend on this one.
+	require.NoError(t, err)
+	require.ErrorContains(t, cluster.Logs[0].CheckEncryption(), "is not encrypted")
 
 	settings := []byte("version = 1\nkey_files = ['a.key']\naccept_unencrypted = true\n")
 	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(store.keyPath), "archive.toml"), settings, 0o600))

@@ -18,7 +18,7 @@ func checkOwnership(ctx context.Context, store Store, configuration *topology.Co
 	if isFound, err := hasObjects(ctx, store, getLogDirectory(configuration.Cluster, configuration.Log)); err != nil || !isFound {
 		return err
 	}
-	stored, err := readLogSnapshot(ctx, store, CatalogEntry{Cluster: configuration.Cluster, Log: configuration.Log})
+	stored, err := readAuthenticSnapshot(ctx, store, CatalogEntry{Cluster: configuration.Cluster, Log: configuration.Log}, nil)
 	if err != nil {
 		return err
 	}

@@ -53,8 +53,11 @@ func (s *Snapshot) loadPlaintextEnd(ctx context.Context) error {
 	}
 	s.archive.SetPlaintextEnd(x.plaintextEnd)
 	s.archive.isPlaintextEndStored = true
-	return s.checkEncryption(&s.Last)
+	return nil
 }
+
+// CheckEncryption fails if Last lacks the encryption of its log. It precedes any use of the log's records, and concerns no other log.
+func (s *Snapshot) CheckEncryption() error { return s.checkEncryption(&s.Last) }
 
 // findAuthenticIndex returns that of the last encrypted segment that can be read, or nil. It lists the log only if that is not Last.
 func (s *Snapshot) findAuthenticIndex(ctx context.Context) (*segmentIndex, error) {

@@ -65,6 +65,9 @@ func ReadSnapshot(ctx context.Context, store Store, selector Selector) (*Snapsho
 	if err := s.checkHasSegment(); err != nil {
 		return nil, fmt.Errorf("%w; 'epochlog archive list URL' names the logs there", err)
 	}
+	if err := s.CheckEncryption(); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
