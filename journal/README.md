@@ -206,6 +206,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A backup without its empty directories passed the trim, and did not restore](bugs/bug-backup-without-empty-directories.md)
 - [The first baseline hid a damaged last copy](bugs/bug-baseline-hides-damage.md)
 - [One batch made a segment of 27 times segment_bytes](bugs/bug-batch-exceeds-small-segment.md)
+- [A log that refused writes, but kept its primary, was no outage](bugs/bug-blocked-log-is-no-outage.md)
 - [A removal that needed an operator looked like one in progress](bugs/bug-blocked-removal-looks-like-progress.md)
 - [`bootstrap` took a node without metadata for empty](bugs/bug-bootstrap-ignores-log-without-metadata.md)
 - [One busy log stopped the scrub of all others](bugs/bug-busy-log-starves-the-scrub.md)
@@ -689,6 +690,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A gap that the store has not recorded was not told from a loss](bugs/bug-unrecorded-gap.md)
 - [A member without a report left before the other copies were verified](bugs/bug-unreported-member-leaves-unverified.md)
 - [A member without a report left with the last copy of another member's window](bugs/bug-unreported-member-leaves-with-last-copy.md)
+- [`archive_key none` on one log blocked the restore of a whole store](bugs/bug-unset-key-blocks-the-store.md)
 - [A node acknowledged writes in a role that it had failed to store](bugs/bug-unstored-role-acknowledges.md)
 - [An upgrade dropped a hold that was in the archive](bugs/bug-upgrade-drops-an-archived-hold.md)
 - [A node that is upgraded on a full volume serves no read (open)](bugs/bug-upgrade-on-a-full-volume-serves-no-read.md)
