@@ -44,3 +44,25 @@ func TestPostgresFormerPrimaryThatWasNotRewoundGetsNoLaterWAL(t *testing.T) {
 	former.expectValue("SELECT count(*)::text FROM commits", "0")
 	f.expectStatus(3, "is on another branch", "", "postgres", "fence", "--dsn", former.dsn)
 }
+
+func TestPostgresSupersededServerWithTheSameTimelineGetsNoWAL(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	second, third := f.startStandby(primary, "second", ""), f.startStandby(primary, "third", "")
+	second.stopStreaming()
+	third.stopStreaming()
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", second.dsn)
+	second.execute("SELECT pg_promote()", "CHECKPOINT")
+	second.stop(syscall.SIGQUIT)
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", third.dsn)
+	third.execute("SELECT pg_promote()")
+	f.startReceiver(third)
+	third.execute("INSERT INTO commits VALUES (2)")
+
+	f.writeFile("second/standby.signal", "")
+	f.restartStandby("second", "").expectFailure("it has written a timeline 2 of its own")
+}

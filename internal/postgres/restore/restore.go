@@ -108,6 +108,9 @@ func restoreFile(ctx context.Context, logClient *client.Client, options Options,
 	if !parsed.IsSegment || !datadir.IsRecovering(directory) {
 		return err
 	}
+	if err == nil {
+		err = checkOwnSegment(directory, parsed, path)
+	}
 	if errors.Is(err, errOwnSegment) {
 		_, conflict := findTablespaceConflict(ctx, directory, parsed, filepath.Join(directory, datadir.WALDirectory, parsed.Text), openArchive)
 		if errors.Is(conflict, errRecordIncomplete) {
