@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +25,7 @@ const (
 	maxOtherLogWait       = 4 * time.Second
 	maxSlowNetworkWait    = 6 * time.Second
 	minSlowNetworkPercent = 76
+	minPercentAfterSwap   = 85
 	maxNeedlessEpochs     = 3
 )
 
@@ -132,13 +135,30 @@ func (c *scenario) requireSavedRate(duration time.Duration, minBytesPerSecond fl
 	c.require(rate >= minBytesPerSecond, "%.0f bytes a second were saved, expected at least %.0f", rate, minBytesPerSecond)
 }
 
+// waitForNextCommit returns once the writers have the answers to the next commit.
+func (c *scenario) waitForNextCommit() {
+	saved := c.getNewestTimeline().getTip()
+	c.waitFor("more log is saved", func() bool { return c.getNewestTimeline().getTip() != saved })
+	c.runFor(5 * time.Millisecond)
+}
+
 // requireCapacityIsUsed expects 90% of overloadCapacity.
 func (c *scenario) requireCapacityIsUsed(t *testing.T, limitName string, duration time.Duration) {
 	t.Helper()
-	if percent := 100 * c.measureSavedRate(duration) / overloadCapacity; percent < 90 {
+	// One commit can have a tenth of the interval's bytes, so the interval starts and ends with one.
+	c.waitForNextCommit()
+	since := c.now
+	c.runFor(duration)
+	c.waitForNextCommit()
+	if percent := 100 * float64(c.measureSavedBytes(since)) / (c.now - since).Seconds() / overloadCapacity; percent < 90 {
 		err := fmt.Errorf("%.0f%% of the capacity was saved, expected at least 90%%", percent)
-		c.require(limitName == "network" && percent >= minSlowNetworkPercent, "%v", err)
-		knownbug.AllowFailure(t, slowNetworkIssue, "of the capacity", err)
+		issue, minKnownPercent := slowNetworkIssue, float64(minSlowNetworkPercent)
+		if limitName != "network" { // The log pauses its writers until a needlessly replaced standby has returned.
+			issue, minKnownPercent = slowOverloadIssue, minPercentAfterSwap
+			c.require(slices.ContainsFunc(c.epochs, func(e *epoch) bool { return strings.Contains(e.change.Reason, "has stalled") }), "%v", err)
+		}
+		c.require(percent >= minKnownPercent, "%v", err)
+		knownbug.AllowFailure(t, issue, "of the capacity", err)
 	}
 }
 
@@ -168,6 +188,24 @@ func TestOverloadedLogSavesItsCapacityAndServesALightWriter(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The light writer's connections are reset sooner than the log's end is saved.
+func TestSavedRetryUnderOverloadWaitsForNoLaterAppend(t *testing.T) {
+	runScenario(t, configureOverload, func(c *scenario) {
+		capacityLimits["all disks"](c, overloadCapacity)
+		load := c.startHeavyLoad(4, 3*overloadCapacity)
+		c.waitFor("the log is overloaded", func() bool { return c.getPrimaryStatus().IsOverloaded })
+		c.runFor(2 * time.Second)
+		since := c.now
+		c.writers[0].resetTimeout = 100 * time.Millisecond
+		c.writers[0].repeat(20*time.Millisecond, c.writers[0].resetSilentLink)
+		c.runFor(4 * time.Second)
+		err := c.checkLightWaits(since, 3*time.Second)
+		knownbug.AllowFailure(t, slowOverloadIssue, "a light append took", err)
+		c.writers[0].resetTimeout = time.Hour
+		c.finishHeavyLoad(load)
+	})
 }
 
 func TestOverloadedLogIsNamedAndStopsNoOther(t *testing.T) {

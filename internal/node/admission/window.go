@@ -96,7 +96,8 @@ func (w *Window) Add(now time.Time, byteCount int) Ticket {
 // the log's own commits. fixedFlushTime is the highest result of GetFixedFlushTime among the nodes that they wait for.
 func (w *Window) RecordSaved(now time.Time, last Ticket, maxTargetLatency, fixedFlushTime time.Duration) {
 	flushTarget := slowFlushFactor * fixedFlushTime
-	w.recentBytes = w.recentBytes*math.Exp(-max(0, now.Sub(w.sampledAt).Seconds())) + float64(last.endBytes-w.savedBytes)
+	newlySavedBytes := last.endBytes - w.savedBytes
+	w.recentBytes = w.recentBytes*math.Exp(-max(0, now.Sub(w.sampledAt).Seconds())) + float64(newlySavedBytes)
 	w.savedBytes, w.sampledAt, w.progressAt = last.endBytes, now, now
 	if w.savedBytes >= w.excessEndBytes {
 		w.excessBytes = 0
@@ -106,7 +107,8 @@ func (w *Window) RecordSaved(now time.Time, last Ticket, maxTargetLatency, fixed
 	w.fixed.observe(&last, latency, bytesPerSecond)
 	target := max(min(w.fixed.getTarget(), maxTargetLatency), flushTarget)
 	w.isBoundByFlushes = 2*latency <= 5*fixedFlushTime
-	limit := bytesPerSecond * target.Seconds()
+	// Bytes that were almost saved when their ticket started inflate one sample without a bound, so a window at most doubles in a commit.
+	limit := min(bytesPerSecond*target.Seconds(), float64(w.GetLimit()+newlySavedBytes))
 	// The writers may have offered less than the log can save, or flushes may have become slow, which a smaller window would not cure.
 	if latency <= max(target, toleratedLatency) {
 		limit = max(limit, float64(w.GetLimit()))

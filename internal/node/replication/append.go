@@ -111,6 +111,9 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 	case isDuplicate && (request.ExpectedOffset == wire.AnyOffset || request.ExpectedOffset == storedOffset):
 		p.awaitSaved(request, storedOffset, admission.Ticket{})
 		p.resolveWaiters(now)
+		if p.overload.IsOverloaded(now) && storedOffset < p.node.saved.Offset { // An append is saved as a whole.
+			p.resolveSavedRetries(request.Producer, storedOffset)
+		}
 	case isDuplicate, code == wire.CodeChecksumMismatch:
 		p.node.refuseAppend(request, wire.NewError(wire.CodeChecksumMismatch,
 			"sequence %d of this producer belongs to the append at offset %d, whose records or expected offset differ; a new append needs a higher sequence",

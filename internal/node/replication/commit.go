@@ -98,8 +98,27 @@ func (p *primary) awaitSaved(request *Request, offset ids.Offset, ticket admissi
 	})
 }
 
+func (p *primary) mayResolveWaiters() bool {
+	return p.isSavedKnown() && p.node.peers.GetConflict() == nil
+}
+
+// resolveSavedRetries answers, in order, the retries of producer up to the saved append at offset. A retry otherwise waits for the
+// end of the log, which under overload can take longer than each of its connections lasts. The scan is too slow for a failover's retries.
+func (p *primary) resolveSavedRetries(producer ids.ProducerID, offset ids.Offset) {
+	if !p.mayResolveWaiters() {
+		return
+	}
+	p.waiters = slices.DeleteFunc(p.waiters, func(retry waiter) bool {
+		isSaved := retry.ticket.IsZero() && retry.producer == producer && retry.offset <= offset
+		if isSaved {
+			retry.resolve(p.node, wire.AppendResult{Offset: retry.offset, Term: retry.term})
+		}
+		return isSaved
+	})
+}
+
 func (p *primary) resolveWaiters(now time.Time) {
-	if !p.isSavedKnown() || p.node.peers.GetConflict() != nil {
+	if !p.mayResolveWaiters() {
 		return
 	}
 	count, last := 0, new(admission.Ticket)
