@@ -24,4 +24,5 @@ The five tests of `test/sim/excuses_test.go` plant a fault beside an excuse. Eac
 
 ## Result
 
-The narrower checks found no fault of the product.
+About 2,800 new seeds of the random runs found no fault of the product. Two failed. In one, my narrower rule for drains had missed a named log on a leaving node, and was corrected.
+The other was in the new check of predictions, which its author has since reworked.

@@ -46,3 +46,32 @@ That cause has no bound of 5 s. It has given 6.8 s, so another seed can exceed t
 **WAL after the fence's check is not scanned.** A default can be set by a `COMMIT` that does not wait, be used, and be reset, all between two of the receiver's checks and after the fence's own.
 The fence then passes, and the log lacks those commits. This was already so while the fence waited for the replay, because the second check accepts `unverified`.
 The wait for a lagging stream adds up to half of `--timeout`. The receiver checks each second meanwhile, and finds any default that lasts longer. This was found by reading, and then [reproduced and fixed](bugs/bug-fence-misses-default-during-its-wait.md).
+
+## The round of bug fixes after 0.4.0
+
+A model that wrote none of these changes read each hunk that removes a line from a test, from 02926ca0 on. It ran none of the changed tests for this.
+
+| Test or check | Verdict | Reason |
+|---|---|---|
+| Fence tests that passed a running, unpinned primary | Stricter | They expect the refusal, and a pass after the shutdown. Those that now pass `--accept-async unverified` still expect their own refusal |
+| `PostgresCommitCheckRereadsThePassword…`, `…FencedOrStoppingPrimary…` | Accepted | Three refusals are matched by their cause instead of the flag that they propose, which every unpinned server now needs |
+| `PostgresFenceStopsAPinnedPrimaryThatIsCutOff…` | Accepted | Its restart of the whole log expected a pass, which was the bug. The restart has its own test, with the refusal |
+| `sharedname_test.go`, `FenceAdmitsOnlyALaterPromotion`, `FenceRecordNeedsTheFenceRight` | As strict | The product refuses the former set-up. The same states are reached another way |
+| `LostClusterThatArchivesOldRecords…` | Was weaker, restored | It had dropped the two rounds of expiry. Its author put them back |
+| `DrillDoesNotHideItsOrigin`, `RestoreDrillLeavesTheLiveClusterAlone`, `RestorePicksTheBackupForItsTarget` | Accepted | They asserted the wrong choice of cluster or range. Both ends of the listed range are still restored |
+| `OneStoppedNodeDelaysOnlyCreationsAfterAPowerCut` | Accepted, with a cost | The checks of existing logs are unchanged. The creation that it expected can give one name two logs, so it now waits for the stopped node, and the test requires that it then succeeds |
+| `RestartProvesNoNameUnused…`, `OneWitnessOrNodeKeeps…`, `LogsInWithRareFiles…` | Stricter | Each keeps its case and adds one |
+| `EveryRoleAgainstEveryEndpoint` | As strict | The writer gets by a grant the rights that it had by default |
+| `NewPrimaryWhoseStateWriteFailed…` | Stricter | It requires that nothing is saved in the unstored term |
+| `SharedJournalIsTheOnlyFlushOfAQuietLog` | Accepted, with a cost | A quiet log now syncs twice for each append. The count is still exact |
+| `FinishedHandoverIsNotRepeatedInALaterTerm` | As strict | It asserts directly, for 3 s, what it had inferred from a release |
+| `StaleNodeCreatesNoSecondIdentity` | As strict | Only the stale node's fixture changed |
+| `checkHeldRecordsAreReadable`, `check_charges.go`, `hasFlipIn` | Accepted | Each exempts one exact case: a recorded loss, which another check verifies; a hold inside the window's own segment; a bit after the end of the log |
+| `isProtectedSince` | Accepted, weaker for `default` | Holds may move back only after an override of the witnesses, as in the other logs. The primary then keeps more log |
+| `LargestHoldIsDropped…`, `UnreadableLastPageIsATornTail…`, `PostgresEncryptedBackupRestoresOnlyWithItsKey` | Stricter | Their marks are gone |
+| `CertificateGetsNoMore…`, `PostgresSeededFailovers` | As strict | New tests of this round. They wait for the same state instead of reading it once |
+| `PostgresFenceTrustsNoPinOfAServerThatIsStarting` | Accepted | Its fake server sends PostgreSQL's other message for a start. A unit test has the former one |
+| `checkCoverage` | Narrower than first written | It was added in this round, and now applies only to random runs, since scenarios change disks without the ledger. One scenario's failure under it, seed 37 of `AppointeeLeadsAfterAReturningPrimary…`, was not traced by this reader |
+| The simulator's `attachCopies` | Stricter | It calls the product's code instead of a copy of it |
+
+Three changes of the previous round had had no second reader. The 251 held ranges and the overlapping pauses are back as marked tests. `PostgresTimelines` keeps its commit, since a marked test shows that refusal in every run.
