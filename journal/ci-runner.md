@@ -105,7 +105,7 @@ The official run failed twice after a local run had passed. So the tests of real
 |---|---|---|
 | The overload scenarios, under some seeds | The product: [a spike of the window](bugs/bug-admission-window-spikes.md), and [a retry's wait](bugs/bug-saved-retry-waits-under-overload.md) | Fixed |
 | 88% of the capacity, after a drop | The test. The disk was never idle, but one commit had 12% of the interval's bytes | The interval starts and ends with a commit |
-| 89% of the capacity, with slow standbys | The product: the first window of 512 KiB takes longer than `sync_timeout` at 1 MB/s, so both standbys are replaced, and the writers then pause for their return | Open. A run with that swap is marked as the known issue, down to 85%: 3 of 120 runs on slow disks had 89%. Any other still needs 90% |
+| 89% of the capacity, with slow standbys | The product: the first window of 512 KiB took longer than `sync_timeout` at 1 MB/s, so both standbys were replaced, and the writers then paused for their return | The first window is 384 KiB. I had first marked such runs as a known issue, which loosened the test; that is undone |
 | `TestLossOfACutOffMemberIsRecorded…`, 1 seed in about 30 | The test lengthened the window before a remote standby had released its copy | It waits for that release |
 | The mixed loads on 2 cores | Their load does not slow down with the cluster, and one such test used 1.7 cores of 2. The profile is flat. Two at once passed on idle cores; of six at once, four timed out | They no longer run in parallel |
 

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -25,7 +23,6 @@ const (
 	maxOtherLogWait       = 4 * time.Second
 	maxSlowNetworkWait    = 6 * time.Second
 	minSlowNetworkPercent = 76
-	minPercentAfterSwap   = 85
 	maxNeedlessEpochs     = 3
 )
 
@@ -152,13 +149,8 @@ func (c *scenario) requireCapacityIsUsed(t *testing.T, limitName string, duratio
 	c.waitForNextCommit()
 	if percent := 100 * float64(c.measureSavedBytes(since)) / (c.now - since).Seconds() / overloadCapacity; percent < 90 {
 		err := fmt.Errorf("%.0f%% of the capacity was saved, expected at least 90%%", percent)
-		issue, minKnownPercent := slowNetworkIssue, float64(minSlowNetworkPercent)
-		if limitName != "network" { // The log pauses its writers until a needlessly replaced standby has returned.
-			issue, minKnownPercent = slowOverloadIssue, minPercentAfterSwap
-			c.require(slices.ContainsFunc(c.epochs, func(e *epoch) bool { return strings.Contains(e.change.Reason, "has stalled") }), "%v", err)
-		}
-		c.require(percent >= minKnownPercent, "%v", err)
-		knownbug.AllowFailure(t, issue, "of the capacity", err)
+		c.require(limitName == "network" && percent >= minSlowNetworkPercent, "%v", err)
+		knownbug.AllowFailure(t, slowNetworkIssue, "of the capacity", err)
 	}
 }
 

@@ -9,7 +9,8 @@ const (
 	// minWindowBytes is the unsaved bytes below which an append of any size passes.
 	minWindowBytes = 128 << 10
 	// initialWindowBytes is the most by which a window exceeds the bytes of the last second, or of three slow flushes, since a short burst can pass faster.
-	initialWindowBytes = 512 << 10
+	// A disk of 1 MB/s flushes it within the default sync_timeout, so the start of an overload is not taken for a stall.
+	initialWindowBytes = 384 << 10
 	// The target latency is fixedLatencyFactor times the part of a commit that no smaller window shortens, and at least minTargetLatency.
 	fixedLatencyFactor = 2
 	minTargetLatency   = 250 * time.Millisecond
