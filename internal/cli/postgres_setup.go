@@ -53,7 +53,7 @@ func newPostgresSetupCommand() *cobra.Command {
 
 With --apply, it creates the role, appends to pg_hba.conf, runs ALTER SYSTEM, and
 attaches the log. It makes commits wait only once the receiver streams, and no
-synchronous standby of the log fails to log in. It never restarts the server or
+sync-eligible standby of the log fails to log in. It never restarts the server or
 edits Patroni's configuration: it prints those steps. Repeating it is safe.
 The exit status is then 1 unless commits wait for the log.
 

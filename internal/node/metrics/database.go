@@ -76,7 +76,7 @@ func convertMeasured(duration time.Duration) float64 {
 
 // loginGauges take the receiver that tests its login, or nil.
 var loginGauges = newGaugeGroup(nil, []gauge[*wire.ReceiverStatus]{
-	{"postgres_login_failed", "For a log of PostgreSQL's WAL, 1 if this synchronous standby could not take over the receiver.",
+	{"postgres_login_failed", "For a log of PostgreSQL's WAL, 1 if this sync-eligible standby could not take over the receiver.",
 		func(r *wire.ReceiverStatus) float64 { return convertBool(hasLoginFailed(r)) }},
 })
 
