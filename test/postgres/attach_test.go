@@ -16,6 +16,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
@@ -132,6 +133,30 @@ func TestPostgresPlannedHandoverGoesOnlyToANodeThatCanLogIn(t *testing.T) {
 	f.cluster.Run("", "drain", status.Primary, "--yes") // It reports a stall if the spare is briefly unfit, and goes on.
 	f.awaitDatabase("the spare streams", func(database *admin.DatabaseStatus) bool { return database.Attached && database.Receiver == spare })
 	primary.execute("CREATE TABLE after_drain ()")
+}
+
+func TestPostgresFailoverEndsAtANodeThatCanLogIn(t *testing.T) {
+	t.Parallel()
+	f, primary, writePassword := startPasswordFixture(t, "s3cret")
+	status := f.cluster.AwaitHealthy()
+	members := status.Configuration.ListMembersInOrder()
+	writePassword(status.Primary, members[2].Name, members[3].Name)
+	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress())
+	primary.execute("CREATE TABLE before_failover ()")
+
+	f.cluster.Must(f.cluster.Kill(status.Primary))
+
+	f.cluster.AwaitStatus("another primary accepts writes", func(next *admin.Status) bool { return next.Writable && next.Primary != status.Primary })
+	var err error
+	for deadline := time.Now().Add(5 * time.Second); f.cluster.GetStatus().Primary == members[1].Name && err == nil; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			err = fmt.Errorf("%s has no password, and is still the primary", members[1].Name)
+		}
+	}
+	// A swap before the failover changes the order of succession.
+	knownbug.AllowFailure(t, "A failover can appoint a node that cannot take writes", "is still the primary", err)
+	writePassword(members[1].Name)
+	primary.execute("CREATE TABLE after_failover ()")
 }
 
 func TestPostgresAttachedReceiverMovesWithTheLogsPrimary(t *testing.T) {
