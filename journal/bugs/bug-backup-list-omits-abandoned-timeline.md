@@ -6,3 +6,4 @@
 - **Fix:** the end is found for each timeline, along its own history. Every timeline with abandoned transactions has a range, and its child begins when the log got it. A time in between needs `--target-timeline`.
 - **Cost:** a few reads for each timeline. `TestPostgresRestorePicksTheBackupForItsTarget` asserted the old ranges, and now restores both ends of the longer one.
 - **Test:** `postgres.TestPostgresRestoreResolvesItsTargetOnce`, `backup.TestRandomBackupOperations`, `backup.TestGapInAbandonedWALSparesTheLatestTimeline`.
+- **Corrected script:** the set-up of `backup-list-omits-abandoned-timeline` fences a running server that is not pinned, which the fence now refuses. The copy passes `--accept-async unverified`.
