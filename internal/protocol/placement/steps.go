@@ -224,7 +224,7 @@ func (l *logPlanner) dropUnreachable() bool {
 func (l *logPlanner) addReplica() bool {
 	return slices.ContainsFunc(l.missing, func(node candidate) bool {
 		if !l.hosts.isReachable(node.Name) {
-			l.recordWait(true, "%s is to get a replica, but is unreachable; start or remove it", node.Name)
+			l.recordWait(true, "%s is to get a replica once it runs; start it or, if it is lost, remove it", node.Name)
 			return false
 		}
 		if l.view.FindMemberByName(node.Name) != nil {
