@@ -8,6 +8,6 @@
 
 **Fix.** It counts as an answer. The fence waits until it can check the server, and otherwise refuses. My first fix took an answer with a detail for a standby's, and passed its test against a mock. But a crash recovery answers "not yet accepting connections" too, as the tester's script showed.
 
-**Cost.** A failover waits for the old primary's crash recovery, or for an operator to stop it.
+**Cost.** A failover waits for the old primary's crash recovery, or for an operator to stop it. One that is restarted as a standby with over 64 open subtransactions never opens, and must be stopped; the refusal says so.
 
 **Test.** `TestPostgresFenceTrustsNoPinOfAServerThatIsStarting`

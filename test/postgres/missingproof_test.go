@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -228,4 +230,17 @@ func TestPostgresPromotionOfAStandbyOnAnotherBranchIsCanceled(t *testing.T) {
 	third.awaitCondition("pg_last_wal_replay_lsn() > '" + primary.getValue("SELECT pg_current_wal_insert_lsn()::text") + "'")
 	f.run("pg_ctl", "promote", "--no-wait", "--pgdata", "third")
 	third.expectFailure("the promotion is canceled")
+}
+
+func TestPostgresFenceSeesAnUnsavedCommitOfASessionsOwnSetting(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	receiver.stop(syscall.SIGKILL)
+	primary.executeLocally("INSERT INTO commits VALUES (1)")
+	var err error
+	if f.cluster.Run("", "postgres", "fence").Status == 0 {
+		err = errors.New("the fence passed although the log lacks a returned COMMIT")
+	}
+	knownbug.ExpectFailure(t, "The fence misses a session's own `synchronous_commit` on a server that answers", "the fence passed", err)
 }

@@ -1,9 +1,12 @@
 package commitcheck
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/postgres/logview"
 	"github.com/epochlog/epochlog/internal/postgres/walformat"
 )
 
@@ -30,4 +33,13 @@ func TestChangeEndsOnlyWithACatalogThatShowsItsResult(t *testing.T) {
 			require.Equal(t, "HasUnseenState", HasUnseenState(included), test.hasUnseenState)
 		})
 	}
+}
+
+func TestPromotedStandbyMayHaveReplayedAResetLate(t *testing.T) {
+	catalog := Catalog{time: 2 * maxReplayDelay}
+	var err error
+	if inherited := catalog.InheritDefaults(logview.AsyncDefaults{{Name: "role:loader", EndTime: 1}}); inherited[0].EndTime < catalog.time {
+		err = errors.New("a connection of the second day is not counted")
+	}
+	knownbug.ExpectFailure(t, "A standby that replays the reset of a default over a day late", "not counted", err)
 }

@@ -220,6 +220,9 @@ func (a *assessment) findMissingProof(probe commitcheck.Probe, isUnobserved bool
 	host := cmp.Or(a.stored.Host, "the old primary")
 	isStopping := pgserver.IsShuttingDown(probe.Err) || slices.Contains(a.StoppingHosts, host)
 	switch isChecked := probe.IsSource && probe.Err == nil; {
+	case pgserver.IsRecovering(probe.Err) && !slices.Contains(a.CheckedHosts, host):
+		a.needsReceiver = a.UnverifiedReason == "" && len(a.ListedHosts) > 0
+		return fmt.Sprintf("%s is in a recovery, after which it may commit; wait for its end, or stop that server: %v", host, probe.Err), true
 	case slices.Contains(a.RefusingHosts, host):
 		return host + " has answered the receiver, which could not check that its commits wait for the log",
 			!pgserver.IsLoginRefused(probe.Err) && (!isChecked || len(probe.Exceptions) == 0)

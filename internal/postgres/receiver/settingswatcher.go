@@ -110,11 +110,8 @@ func (r *receiver) newSettingsWatcher(
 	for _, exception := range current.ListExceptions(r.options.ApplicationName) {
 		state.AddExceptionName(exception.Name)
 	}
-	isUnobserved := state.TakeUnobserved()
 	unsaved := commitcheck.NewUnsavedCommits(state)
-	if isUnobserved && !state.IsUnverified {
-		state.IsUnverified, unsaved[logview.UnverifiedException] = true, source.Flushed.LSN
-	}
+	delete(unsaved, logview.UnobservedException) // publishResult ends it.
 	w := &settingsWatcher{
 		receiver: r, host: source.Host, address: dsn.GetAddress(source.Conn), walsenderPID: source.Conn.PID(),
 		timeline: start.Next.Timeline, format: source.Format, wasLogEmpty: !start.HasPrefix, current: current,
@@ -229,13 +226,20 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 		unverifiedReason = exceptions[index].Reason
 	}
 	exceptions = wire.BoundExceptions(slices.DeleteFunc(exceptions, isUnverified))
+	wasUnobserved := w.state.TakeUnobserved()
 	w.state.ExceptionNames, w.state.IsUnverified = nil, unverifiedReason != ""
+	if wasUnobserved { // That lasts until the stream has scanned the backlog, or a probe has.
+		w.state.MarkUnobserved()
+	}
 	for _, exception := range exceptions {
 		w.state.AddExceptionName(exception.Name)
 	}
 	w.shared.storeCheck(w.state, w.lastChangeLSN, w.hasPin)
 	if unverifiedReason == "" {
 		unverifiedReason = w.awaitScannedWAL(ctx, checkID)
+	}
+	if unverifiedReason == "" && w.state.TakeUnobserved() {
+		w.shared.storeCheck(w.state, w.lastChangeLSN, w.hasPin)
 	}
 	w.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", w.address, uint32(w.timeline)
