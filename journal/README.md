@@ -174,6 +174,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 
 - [The primary of an abandoned override kept saving after the sites met](bugs/bug-abandoned-primary-keeps-saving.md)
 - [One receiver's accepted exception hid another receiver's](bugs/bug-accepted-exception-hides-another.md)
+- [One sample let the admission window grow to two seconds of log](bugs/bug-admission-window-spikes.md)
 - [An adoption added a witness that conflicted with a removed one](bugs/bug-adoption-adds-conflicting-witness.md)
 - [An adoption gave a removed witness its vote back](bugs/bug-adoption-restores-removed-witness.md)
 - [An advancing download timed out](bugs/bug-advancing-download-times-out.md)
@@ -577,6 +578,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Two runbooks waited for a day after a loss](bugs/bug-runbook-waits-for-a-past-loss.md)
 - [A running witness kept the epochs that an override had lost](bugs/bug-running-witness-keeps-lost-epochs.md)
 - [The Go runtime's exit status ended a recovery](bugs/bug-runtime-exit-ends-recovery.md)
+- [A retry of a saved append waited behind an overloaded log](bugs/bug-saved-retry-waits-under-overload.md)
 - [An appointee led with less log than it had reported](bugs/bug-scan-shortens-appointed-log.md)
 - [The scanner missed a changed default on PostgreSQL 18](bugs/bug-scanner-misses-default-on-18.md)
 - [A second `archive release` on an idle log had no effect](bugs/bug-second-archive-release-ignored.md)
@@ -646,6 +648,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A healthy striped link timed out](bugs/bug-stripe-timeout-counts-idle-time.md)
 - [A subscription's commits bypassed the log unnoticed](bugs/bug-subscription-bypasses-log.md)
 - [A subscription's worker kept a corrected synchronous_commit](bugs/bug-subscription-worker-keeps-async-commit.md)
+- [A superseded server with the same timeline number could rejoin, and pass a fence](bugs/bug-superseded-server-shares-a-timeline.md)
 - [3,000 clients needed up to a minute to start](bugs/bug-survey-multiplies-handshakes.md)
 - [A suspend of the primary's machine starved its asynchronous standbys](bugs/bug-suspend-starves-async-standbys.md)
 - [An overloaded cluster cancels a switchover (open)](bugs/bug-switchover-canceled-under-overload.md)

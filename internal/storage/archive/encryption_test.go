@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -205,4 +206,16 @@ func TestReaderWithoutTheClusterRefusesPlaintextAfterTheKey(t *testing.T) {
 	settings := []byte("version = 1\nkey_files = ['a.key']\naccept_unencrypted = true\n")
 	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(store.keyPath), "archive.toml"), settings, 0o600))
 	require.NoError(t, readRanges())
+}
+
+func TestReaderWithAKeyRefusesAnArchiveThatWasReplacedByPlaintext(t *testing.T) {
+	store := newEncryptionFixture(t).installKey(t)
+	f := newFixture(t, store.Store)
+	f.appendSegments(2, 3, 100)
+	f.upload(NewUploader(nil)) // This is all that remains once the encrypted segments are deleted.
+	var failure error
+	if _, err := ReadSnapshot(t.Context(), store.Store, Selector{}); err == nil {
+		failure = errors.New("the archive is accepted")
+	}
+	knownbug.ExpectFailure(t, "Without the cluster, a wholly replaced archive looks unencrypted", "is accepted", failure)
 }
