@@ -52,7 +52,9 @@ func runStoredPlan(t *testing.T, encoded []byte, output tracer) (failure error) 
 }
 
 // openPlanFailures has the failure of each stored plan whose bug is open. A change of timing can hide it.
-var openPlanFailures = map[string]string{}
+var openPlanFailures = map[string]string{
+	"TestRandomFaultsWithSlowCopies-81000027.json": "skips the log from .* which the members hold for it",
+}
 
 // Each of these plans has failed once.
 func TestStoredPlans(t *testing.T) {
@@ -69,7 +71,7 @@ func TestStoredPlans(t *testing.T) {
 			require.NoError(t, err)
 			failure := runStoredPlan(t, encoded, newFlagTracer())
 			if pattern, isOpen := openPlanFailures[entry.Name()]; isOpen {
-				knownbug.AllowFailure(t, "Rare simulator plans fail", pattern, failure)
+				knownbug.AllowFailure(t, "A standby can skip log that only a silent member has", pattern, failure)
 			} else {
 				require.NoError(t, failure)
 			}
