@@ -105,6 +105,13 @@ func (f *changeFlags) runChangeOnLogs(command *cobra.Command, logs []*admin.Clie
 	})...); err != nil {
 		return withExitStatus(exitRefused, fmt.Errorf("nothing was changed:\n%w", err))
 	}
+	var copies []admin.PlannedCopy
+	for _, planned := range changes {
+		copies = append(copies, planned.PlannedCopies...)
+	}
+	if err := admin.CheckCopySpace(copies); err != nil {
+		return withExitStatus(exitRefused, fmt.Errorf("nothing was changed: for these %d logs together, %w", len(logs), err))
+	}
 	if f.dryRun {
 		return printReport(command, map[string]any{"logs": changes}, func(output io.Writer) { writeLogChanges(output, changes, true) })
 	}

@@ -96,8 +96,9 @@ func (s *logSimulation) listReportedSiteCopies(reports *retention.Reports) map[s
 }
 
 // isKnownAtRemoval reports whether the primary has had the report of the present disk of h since the removal of leaving was requested.
+// A scenario can delay that report by means that the ledger does not see.
 func (s *logSimulation) isKnownAtRemoval(h, leaving *host) bool {
-	return s.getReplica(h).isReachableSince(s.getReplica(leaving).removalRequestedAt.at - maxAttachDelay)
+	return s.plan != nil && s.getReplica(h).isReachableSince(s.getReplica(leaving).removalRequestedAt.at-maxAttachDelay)
 }
 
 // checkSiteProtection requires that `policy set sync_sites` ends only once the loss of a site can lose no record that every member must keep.

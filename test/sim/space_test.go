@@ -150,3 +150,13 @@ func TestStandbyWithFullDiskReleasesLogAndCatchesUp(t *testing.T) {
 		})
 	}
 }
+
+func TestFailoverPassesOverAStandbyWithAFullDisk(t *testing.T) {
+	runKnownBugScenario(t, "A failover can appoint a node that cannot take writes", "whose disk is full", forbidRemoteSync, func(c *scenario) {
+		c.fillToReserve(c.sync1)
+		c.waitForDiskFullRefusal()
+		c.n1.killProcess()
+		c.waitForNewTerm()
+		c.require(c.getPrimaryHost() != c.sync1, "the witnesses appointed %s, whose disk is full", c.sync1)
+	})
+}

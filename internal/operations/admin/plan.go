@@ -31,6 +31,8 @@ type Outcome struct {
 	Site *SitePlan `json:"site,omitempty"`
 	// Moves lists what a rebalance would move now.
 	Moves []placement.Move `json:"moves,omitempty"`
+	// PlannedCopies lists the replicas with history that a placement adds.
+	PlannedCopies []PlannedCopy `json:"planned_copies,omitempty"`
 	// Notes says what else follows from the change.
 	Notes []string `json:"notes,omitempty"`
 	// Risks says what the change destroys or weakens. The command line asks for
@@ -82,6 +84,7 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 	if result.AlreadyDone {
 		return plan.Outcome
 	}
+	plan.PlannedCopies = status.plannedCopies
 	plan.describeNameReuse(change.Member.Name + change.Witness.Name)
 	switch change.Kind {
 	case topology.KindAddStandby:

@@ -88,7 +88,7 @@ func findRaiseObstacle(status *Status, previous, next *topology.View) string {
 	return ""
 }
 
-// checkPlacementSpace refuses a placement that gives a replica to a node whose free space is less than the log.
+// checkPlacementSpace refuses a placement that gives a replica to a node whose free space is less than the log. It sets status.plannedCopies.
 func (c *Client) checkPlacementSpace(ctx context.Context, committer Committer, status *Status, change topology.Change, next *topology.View) error {
 	if change.Kind != topology.KindSetPlacement {
 		return nil
@@ -109,9 +109,30 @@ func (c *Client) checkPlacementSpace(ctx context.Context, committer Committer, s
 		return ErrStatusTimeout
 	}
 	for _, name := range added {
-		if member := cluster.FindMember(name); member != nil && member.node != nil && member.node.FreeBytes < copyBytes {
+		if member := cluster.FindMember(name); member != nil && member.node != nil {
+			status.plannedCopies = append(status.plannedCopies, PlannedCopy{name, copyBytes, member.node.FreeBytes})
+		}
+	}
+	return CheckCopySpace(status.plannedCopies)
+}
+
+// PlannedCopy is a replica that a placement adds, and the free space of its node.
+type PlannedCopy struct {
+	Node      string `json:"node"`
+	CopyBytes int64  `json:"copy_bytes"`
+	FreeBytes int64  `json:"free_bytes"`
+}
+
+// CheckCopySpace refuses copies, which may be of several logs, if those of one node exceed its free space together.
+func CheckCopySpace(copies []PlannedCopy) error {
+	totalBytes := map[string]int64{}
+	for _, planned := range copies {
+		totalBytes[planned.Node] += planned.CopyBytes
+	}
+	for _, planned := range copies {
+		if planned.FreeBytes < totalBytes[planned.Node] {
 			return topology.Refuse("%s would have to copy %s, and has %s free; first free space there, or shorten the log's history",
-				name, units.FormatBytes(copyBytes), units.FormatBytes(max(0, member.node.FreeBytes)))
+				planned.Node, units.FormatBytes(totalBytes[planned.Node]), units.FormatBytes(max(0, planned.FreeBytes)))
 		}
 	}
 	return nil

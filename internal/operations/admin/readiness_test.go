@@ -89,3 +89,9 @@ func TestPredictionCountsOnlyMembersThatCouldServe(t *testing.T) {
 		expectEqual(t, name, test.expected, predictLog(cluster.getStatus(), "east").Outcome)
 	}
 }
+
+func TestCopiesOfSeveralLogsMustFitTogether(t *testing.T) {
+	copies := []PlannedCopy{{"east-1", 60, 150}, {"east-1", 60, 150}, {"east-2", 60, 150}}
+	expectEqual(t, "the refusal of two logs", nil, CheckCopySpace(copies))
+	expectContains(t, CheckCopySpace(append(copies, copies[0])).Error(), "east-1 would have to copy 180 B")
+}

@@ -109,6 +109,8 @@ type Status struct {
 	replies   replySet
 	// unreachable has the members that the finding codeMemberUnreachable names.
 	unreachable []*MemberStatus
+	// plannedCopies is Outcome.PlannedCopies of the change for which this status was collected.
+	plannedCopies []PlannedCopy
 	// hintLogName is the value of --log in the commands that the status suggests, or empty.
 	hintLogName string
 }
