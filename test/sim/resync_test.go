@@ -215,27 +215,47 @@ func TestAppointeeStartsNoTermBelowTheEndThatItReported(t *testing.T) {
 	})
 }
 
+// truncateTailOfAppointee lets a returning primary truncate the unsaved tail of the node that an override appoints.
+// It calls beforeOverride while that primary is writable, and returns once the appointee leads or has exited.
+func (c *scenario) truncateTailOfAppointee(beforeOverride func()) *nodeShell {
+	others := []*host{c.sync2, c.n4, c.n5, c.n6}
+	heal := c.partitionHosts([]*host{c.n1, c.sync1}, slices.Concat(others, c.witnesses))
+	c.runFor(5 * time.Second)
+	c.waitForWrites()
+	beforeOverride()
+	c.n1.cutPower()
+	applyToEach(others, (*host).pauseProcess)
+	heal()
+	c.runFor(5 * time.Second)
+	appointee := c.sync1.getNode()
+	end := appointee.log.GetState().End
+	appointee.requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskDiscard: 5 * time.Second}
+	submitted := c.submitChange(c.waitForWitnessLeader(c.witnesses...), topology.Change{Kind: topology.KindAllowDataLoss})
+	c.runFor(400 * time.Millisecond) // It has reported, and the round still waits for the others.
+	heal = c.partitionHosts(append(others, c.sync1), c.witnesses)
+	c.waitFor("the override is committed", func() bool { return submitted.isCommitted })
+	applyToEach(others, (*host).resumeProcess)
+	c.waitFor("it truncates its tail", func() bool { return appointee.getStatus().Report.End.Offset < end.Offset })
+	heal()
+	c.waitFor("it leads or exits", func() bool { return appointee.isPrimary || appointee.hasEnded })
+	return appointee
+}
+
 func TestAppointeeLeadsAfterAReturningPrimaryHasTruncatedItsUnsavedTail(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
-		others := []*host{c.sync2, c.n4, c.n5, c.n6}
-		heal := c.partitionHosts([]*host{c.n1, c.sync1}, slices.Concat(others, c.witnesses))
-		c.runFor(5 * time.Second)
+		c.require(c.truncateTailOfAppointee(func() {}).isPrimary, "the appointee has exited")
 		c.waitForWrites()
-		c.n1.cutPower()
-		applyToEach(others, (*host).pauseProcess)
-		heal()
-		c.runFor(5 * time.Second)
-		appointee := c.sync1.getNode()
-		end := appointee.log.GetState().End
-		appointee.requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskDiscard: 5 * time.Second}
-		submitted := c.submitChange(c.waitForWitnessLeader(c.witnesses...), topology.Change{Kind: topology.KindAllowDataLoss})
-		c.runFor(400 * time.Millisecond) // It has reported, and the round still waits for the others.
-		heal = c.partitionHosts(append(others, c.sync1), c.witnesses)
-		c.waitFor("the override is committed", func() bool { return submitted.isCommitted })
-		applyToEach(others, (*host).resumeProcess)
-		c.waitFor("it truncates its tail", func() bool { return appointee.getStatus().Report.End.Offset < end.Offset })
-		heal()
-		c.waitFor("it leads or exits", func() bool { return appointee.isPrimary || appointee.hasEnded })
+	})
+}
+
+func TestAppointeeLeadsAfterATruncationBelowATrim(t *testing.T) {
+	configure := func(p *parameters) { p.maxFaultDuration = time.Second }
+	runKnownBugScenario(t, "An override can halt the node that it appoints", "the appointee has exited", configure, func(c *scenario) {
+		appointee := c.truncateTailOfAppointee(func() {
+			offset := c.sync1.getNode().log.GetState().End.Offset
+			c.waitFor("the new term has saved the offset of the trim", func() bool { return c.getPrimaryHost().getNode().log.GetSaved().Offset >= offset })
+			c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: offset, AllowHistoryLoss: true})
+		})
 		c.require(appointee.isPrimary, "the appointee has exited")
 		c.waitForWrites()
 	})
