@@ -22,6 +22,8 @@ type shippingState struct {
 	// lastSlot is its latest slot, which set limit. Shipping never passes that.
 	lastSlot routing.Slot
 	limit    ids.Position
+	// attachedEnd is the end of the primary's log when the link began. A standby that has it can serve reads.
+	attachedEnd ids.Position
 	// announcedSaved is the saved position in the last Ship, sent at shippedAt.
 	announcedSaved ids.Position
 	shippedAt      time.Time
@@ -122,13 +124,15 @@ func (s *standby) isShippable() bool {
 
 // hasSpaceForLog keeps a standby that no write waits for out of its reserve. It is still sent the little
 // that it needs to serve reads: the start of the term, or the rest of a log that has stopped growing.
+// On a host with several logs, that rest would take the space of the others, so only a standby that needs it gets it.
 func (p *primary) hasSpaceForLog(s *standby) bool {
 	received := s.getEnd()
 	if s.isAwaited || s.rejoin.IsTesting() || measureDistance(received, s.link.cursor) < s.ack.FreeBytes {
 		return true
 	}
+	isRestNeeded := !p.node.isJournalShared() || s.link.cursor < max(s.attachedEnd, p.markerEnd)
 	return s.link.cursor < p.markerEnd && p.isCaughtUp(s) ||
-		p.refusal != nil && measureDistance(received, p.sequencer.end.Position)-s.ack.FreeBytes <= p.node.creditBytes
+		p.refusal != nil && isRestNeeded && measureDistance(received, p.sequencer.end.Position)-s.ack.FreeBytes <= p.node.creditBytes
 }
 
 func (p *primary) fillShip(now time.Time, s *standby) bool {

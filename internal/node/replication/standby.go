@@ -162,7 +162,7 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	s.hasLogGap = s.link.cursor < first
 	s.isRestartDue = isJoining && !s.isFull() && measureDistance(s.link.cursor, start.Position) > s.node.getPolicy().SegmentBytes
 	s.isAwaited = false // It may be another process; reviewCommitSet decides.
-	s.shippingState = shippingState{shipped: s.link.cursor, limit: s.node.saved.Position}
+	s.shippingState = shippingState{shipped: s.link.cursor, limit: s.node.saved.Position, attachedEnd: s.node.log.GetState().End.Position}
 	s.node.logger.Info("standby attached", "standby", s.member.Name, "end_offset", s.ack.Received.Offset)
 	s.node.primary.updatePlan(now)
 	s.restartLogIfDue(now)
