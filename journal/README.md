@@ -349,6 +349,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A read through another node never got a large append over a slow link](bugs/bug-forwarded-large-record-times-out.md)
 - [A forwarded read of a named log asked for `default`](bugs/bug-forwarded-read-asks-for-default.md)
 - [`status` did not name the full disk of an appointee](bugs/bug-full-disk-of-appointee.md)
+- [A log that had filled its share stopped the other logs of a standby](bugs/bug-full-standby-gets-the-rest-of-a-log.md)
 - [A full volume hung writes, stopped every read, or stopped a start](bugs/bug-full-volume.md)
 - [A log's first records were given up with no finding, no alert and an intact `verify`](bugs/bug-gap-at-the-start-is-not-reported.md)
 - [A gap after an abandoned timeline made intact backups count as useless](bugs/bug-gap-hides-abandoned-timeline.md)
@@ -459,6 +460,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A read of one node failed if that node had been the primary](bugs/bug-pinned-read-needs-primary.md)
 - [A pipeline continued after a record of another stream](bugs/bug-pipeline-borrows-a-cursor.md)
 - [A pipeline's callbacks came out of order](bugs/bug-pipeline-callbacks-out-of-order.md)
+- [`log place` with a pattern filled the new nodes' disks](bugs/bug-placement-of-several-logs-fills-a-node.md)
 - [Unencrypted objects were accepted in place of encrypted ones](bugs/bug-plaintext-replaces-encrypted-objects.md)
 - [Planned steps stopped writes, because a running member counted as able to serve](bugs/bug-planned-steps-stop-writes.md)
 - [Plans ignored consumers](bugs/bug-plans-ignore-consumers.md)
