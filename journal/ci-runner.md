@@ -107,6 +107,9 @@ The official run failed twice after a local run had passed. So the tests of real
 | 88% of the capacity, after a drop | The test. The disk was never idle, but one commit had 12% of the interval's bytes | The interval starts and ends with a commit |
 | 89% of the capacity, with slow standbys | The product: the first window of 512 KiB took longer than `sync_timeout` at 1 MB/s, so both standbys were replaced, and the writers then paused for their return | The first window is 384 KiB. I had first marked such runs as a known issue, which loosened the test; that is undone |
 | `TestLossOfACutOffMemberIsRecorded…`, 1 seed in about 30 | The test lengthened the window before a remote standby had released its copy | It waits for that release |
+| `TestLogThatFillsTheDisksStopsNoOther`, seed 15 | The product: [the rest of a stopped log](bugs/bug-full-standby-gets-the-rest-of-a-log.md) | Fixed |
+| `TestLaggingWitnessesCauseNoFailover` | Not traced. It passed 23 runs on a busy machine, in 11 to 21 s. Three at once on one busy core all passed their limit of 90 s | None |
+| Three race tests whose standby must gain on the write rate | [Small segments on a slow disk](bugs/bug-standby-stores-small-segments-slowly.md), as before | None. That bug has a marked test now |
 | The mixed loads on 2 cores | Their load does not slow down with the cluster, and one such test used 1.7 cores of 2. The profile is flat. Two at once passed on idle cores; of six at once, four timed out | They no longer run in parallel |
 
 The plan no longer runs seed 1 of each scenario twice, nor the witnesses' single-goroutine simulations under the race detector. By the recorded durations that is about 1,200 CPU seconds; no full run has measured it.

@@ -72,6 +72,8 @@ A model that wrote none of these changes read each hunk that removes a line from
 | `CertificateGetsNoMore…`, `PostgresSeededFailovers` | As strict | New tests of this round. They wait for the same state instead of reading it once |
 | `PostgresFenceTrustsNoPinOfAServerThatIsStarting` | Accepted | Its fake server sends PostgreSQL's other message for a start. A unit test has the former one |
 | `checkCoverage` | Narrower than first written | It was added in this round, and now applies only to random runs, since scenarios change disks without the ledger. One scenario's failure under it, seed 37 of `AppointeeLeadsAfterAReturningPrimary…`, was not traced by this reader |
+| `ConsumerChangesDoNotGrowALogWithoutRecords` | Accepted | That mark went with its bug. `ResetsCannotGrowALogWithoutRecords` covers its deletions and creations |
+| `AppointeeLeadsAfterAReturningPrimary…`, `PostgresRestoreResolvesItsTargetOnce` | As strict | The first shares its steps with a new marked test. The second adds an assertion |
 | The simulator's `attachCopies` | Stricter | It calls the product's code instead of a copy of it |
 
 Three changes of the previous round had had no second reader. The 251 held ranges and the overlapping pauses are back as marked tests. `PostgresTimelines` keeps its commit, since a marked test shows that refusal in every run.
