@@ -77,3 +77,32 @@ A model that wrote none of these changes read each hunk that removes a line from
 | The simulator's `attachCopies` | Stricter | It calls the product's code instead of a copy of it |
 
 Three changes of the previous round had had no second reader. The 251 held ranges and the overlapping pauses are back as marked tests. `PostgresTimelines` keeps its commit, since a marked test shows that refusal in every run.
+
+### The first reader's own changes, and those without a verdict
+
+A model reviewer that wrote none of these changes compared 02926ca0 with 6a6d9696. It ran no test, so its two corrections are untried.
+
+| Test or check | Verdict | Reason |
+|---|---|---|
+| `checkResumption` | Wrongly weaker, in one case | Its new exemption is right for a resumption, which has no ID. It also covers an accepted commit with a stale ID after an override, which the product must refuse. Correction: add `request.Operation == replication.ConsumerResume` to that case |
+| `requireCapacityIsUsed` | Wrongly weaker, in one case | An interval between two commits is the right measure, and 90% stays. But the wait for the first commit is not counted. A stall there lowered the rate before, and now passes under the light writer's mark of 5 or 6 s. Correction: require that this wait is at most `maxLightWait` |
+| The three mixed loads | Weaker for a valid reason | Load, seed, episodes and limits are unchanged. CI gives each a process of its own, so nothing changes there. Plain `go test` loses only the contention with other tests' clusters |
+| CI: the suite `simulator` | As strict | `scenario-seeds` selects exactly the other tests, and its 30 seeds start at 1 |
+| CI: the suite `race-witness` | Weaker for a valid reason | Only the three tests of `server_test.go` start goroutines of a witness, and all three still run under the race detector. A later such test needs `Serve` or `Snapshot` in its name |
+| CI: `optional`, PostgreSQL 17 and 18 | Stricter | A test that no suite runs now fails the run, and both versions run more tests. The tests of the previous release are optional, so a shallow clone passes without them |
+| `LossOfACutOffMemberIsRecorded…` | As strict | It waits for its precondition, and keeps every assertion |
+| `needsDrainedNode` | Weaker for a valid reason in one case, otherwise stricter | The simulator's operator now also cancels a drain for a member on a leaving node, since a drained node gets no new replica. For `default` it cancels only if the commit set needs the node |
+| `confirmEmptyLog` | Weaker for a valid reason | Progress may now need `trust_disks`, but only in that one wait and if nothing was ever saved. That is [a recorded cost](bugs/bug-first-image-starts-log-again.md) |
+| `ReceiverFindsTheLogsEndWithoutItsOldestRecord` | Weaker for a valid reason | It forbade any read at another node, and the product then took a missing state for a clean one. Only the state's read is now allowed, and it must be able to fail. `StateBeforeTheSuffixIsReadOrUnverified` checks the result. The cost is a wait of up to 3 s |
+| `PostgresFenceSeesWhatAReceiverRead…` | Weaker for a valid reason | Its wait no longer requires that the exception is the only one, since the outage is stored too. The expected refusal is unchanged |
+| The fence tests with `--accept-async unverified` or `expectFenceOnlyAfterShutdown` | As strict, or stricter | This reader agrees with the verdicts above |
+| `PostgresRegisteredPgBackRest…`, `PostgresNamedLogTakesNoName…` | Stricter | The first adds two refusals. The second also refuses the name of a log that does not exist yet |
+| `ClusterRollsForwardBack…`, `PostgresAttachedReceiverMoves…` | As strict | They share their steps with new tests, and keep their assertions |
+| `checkEmptiedWindow`, `checkDroppedHold`, `excuseOwnWindow`, `selectUnexplained`, `ledger.unfollowed`, `recordOverride` | Stricter | Each excuse now covers less: a node that was short of space, one member's window, members' flipped bits, log that the appointee lacked, an override without an intact disk |
+| `checkExpiry`, `checkLastCopies`, `checkCopyCount`, `checkCopySites` | Stricter | They include the consumers' holds. The narrowing of `isKnownAtRemoval` to random runs leaves scenarios with the former rule, plus flipped segments |
+| `recordUnnamedRelease` | Stricter in what it is for | It excused every release whose ranges ended early. It now requires that the primary reported the archive's end as unknown, and trusts that report |
+| `mayDestroyReplica`, `mayFlipBit`, the simulator's `nextVersion` | Stricter | More disks may be lost, the rule for flipped bits is the same, and mixed builds pass through the real gates. A seed can therefore draw other faults than before |
+| `TestStoredPlans`, `BusyMachinesCauseNoChurn` | As strict | The one plan with a mark is new, and its bug is a known issue. The limit of one swap is unchanged |
+| `sites_test.go` and `LogsAreCheckedWithoutWitnesses…` in `admin`, `OverrideOrRestoreFollowsAnOutage` | As strict | Ranges replace a flag, and a message has changed. The last turns two cases that asserted a bug into a marked test |
+
+No test of 0.4.0 was deleted: three were renamed. None has a new skip, and no stored plan has changed.
