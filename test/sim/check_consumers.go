@@ -128,7 +128,7 @@ func (c *consumer) checkResumption(request *replication.ConsumerRequest, result 
 		return
 	}
 	switch saved := t.consumers[c.name]; {
-	case t != known.timeline && saved.Term >= t.forcedTerm && saved.ID != known.id:
+	case request.Operation == replication.ConsumerResume && t != known.timeline && saved.Term >= t.forcedTerm && saved.ID != known.id:
 		c.known = nil // It was reset after the override, and then once more at the deposed primary, of which this one knows nothing.
 		return
 	case known.tip != nil && !t.contains(known.tip):

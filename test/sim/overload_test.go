@@ -143,8 +143,10 @@ func (c *scenario) waitForNextCommit() {
 func (c *scenario) requireCapacityIsUsed(t *testing.T, limitName string, duration time.Duration) {
 	t.Helper()
 	// One commit can have a tenth of the interval's bytes, so the interval starts and ends with one.
+	start := c.now
 	c.waitForNextCommit()
 	since := c.now
+	c.require(since-start <= maxLightWait, "nothing was saved for %v", since-start)
 	c.runFor(duration)
 	c.waitForNextCommit()
 	if percent := 100 * float64(c.measureSavedBytes(since)) / (c.now - since).Seconds() / overloadCapacity; percent < 90 {
