@@ -132,6 +132,7 @@ An entry whose design has been replaced, in whole or in part, is marked here. It
 | [diagnoses-need-evidence](diagnoses-need-evidence.md) | When may `status` name a cause? |
 | [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
 | **Testing and measurement** | |
+| [independent-check-of-0.5](independent-check-of-0.5.md) | What did the testers of 0.4.0 and of its fixes find, and what did the fixes cost? |
 | [narrower-excuses](narrower-excuses.md) | Which losses did the simulator excuse too widely, and what did the narrower checks find? |
 | [tests-measure-the-host](tests-measure-the-host.md) | When may a test excuse a delay, and which planted faults does each check catch? |
 | [review-of-changed-tests](review-of-changed-tests.md) | Did a model that read the changed tests find them as strict as before? |
@@ -303,6 +304,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A healthy primary was deposed for a creation that had failed once](bugs/bug-failed-creation-deposes-primary.md)
 - [A failed read of the primary's log accepted any standby's log as a prefix](bugs/bug-failed-read-accepts-standby.md)
 - [A store that refused writes hid a deleted object](bugs/bug-failing-writes-hide-deleted-object.md)
+- [A failover appoints a standby that cannot take writes (open)](bugs/bug-failover-ignores-readiness.md)
 - [A failover of the log voided a fence without `--dsn`](bugs/bug-failover-voids-fence.md)
 - [`faults run` blamed a deletion for an HTTP append to another log's former primary](bugs/bug-fault-run-sends-to-a-former-primary.md)
 - [The fence's own check cleared exceptions, or stored a false one](bugs/bug-fence-clears-exceptions.md)
@@ -417,6 +419,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Three misleading reports of lost or cold log](bugs/bug-misleading-archive-reports.md)
 - [A rolling upgrade could stop an attached database](bugs/bug-mixed-releases-stop-the-database.md)
 - [A receiver that moved forgot the stored exceptions](bugs/bug-moved-receiver-forgets-exceptions.md)
+- [Moves fill a node, or leave a log with a copy less (open)](bugs/bug-moves-ignore-shared-space.md)
 - [Without witnesses, a new client read a deleted log](bugs/bug-new-client-reads-deleted-log.md)
 - [A new log whose first primary had a hung disk never accepted a write](bugs/bug-new-log-on-a-hung-disk-never-fails-over.md)
 - [A first primary that had stored nothing counts as emptied](bugs/bug-new-node-counts-as-emptied.md)
@@ -426,6 +429,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A name that is not UTF-8 lost its exception with a new receiver](bugs/bug-non-utf8-name-loses-its-exception.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bugs/bug-object-read-error-taken-for-outage.md)
 - [An exception that the receiver had read was not stored](bugs/bug-observed-exception-is-not-stored.md)
+- [A cluster from old images archives beside a later branch (open)](bugs/bug-old-images-archive-beside-later-branch.md)
 - [An old loss excused a new one](bugs/bug-old-loss-excuses-a-new-one.md)
 - [`restore-wal` misjudged a target without a manifest](bugs/bug-old-target-without-manifest.md)
 - [Witnesses of the old build adopted a record of the next cluster version](bugs/bug-old-witness-adopts-later-record.md)
@@ -505,7 +509,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A recovery recycled the WAL that proves its lineage](bugs/bug-recovery-recycles-its-proof.md)
 - [Recycling could starve the deletion of released segments](bugs/bug-recycling-starves-deletion.md)
 - [A refused `bootstrap` started the cluster](bugs/bug-refused-bootstrap-starts-the-cluster.md)
-- [`backup register` accepted another database's label (U4)](bugs/bug-register-accepts-foreign-label.md)
+- [`backup register` accepted another database's label](bugs/bug-register-accepts-foreign-label.md)
 - [A cluster that was installed again took the former cluster's archive for its own](bugs/bug-reinstalled-cluster-takes-former-archive.md)
 - [A rejected certificate waited for a silent node](bugs/bug-rejection-waits-for-silent-node.md)
 - [Intact copies were released before the only longer window's copy was read](bugs/bug-release-before-verification.md)
@@ -524,6 +528,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A repeated `standby add` ignored its settings](bugs/bug-repeated-addition-ignores-settings.md)
 - [A repeated deletion destroyed records that were saved after the restore](bugs/bug-repeated-deletion-destroys-saved-records.md)
 - [A reload of a fenced primary makes a repeated fence refuse](bugs/bug-repeated-fence-refused-after-reload.md)
+- [A wholly replaced archive looks unencrypted (open)](bugs/bug-replaced-archive-looks-unencrypted.md)
 - [Recovery erased an intact bulk flush after damage that the journal repaired](bugs/bug-replay-drops-bulk-flush.md)
 - [A replica that was 30 s behind showed a lag of 120 ms](bugs/bug-replica-lag-omits-unread-wal.md)
 - [An override gave up an epoch that a running node had](bugs/bug-report-overtakes-a-nodes-record.md)
@@ -701,7 +706,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A node that is upgraded on a full volume serves no read (open)](bugs/bug-upgrade-on-a-full-volume-serves-no-read.md)
 - [After the upgrade, a returning site undid an override of 12a52cf](bugs/bug-upgrade-undoes-an-override.md)
 - [An uploader released log that it had just copied for the archive](bugs/bug-uploader-releases-copied-hole.md)
-- [A moved or restored archive lost its backups unnoticed (D3)](bugs/bug-url-change-strands-backups.md)
+- [A moved or restored archive lost its backups unnoticed](bugs/bug-url-change-strands-backups.md)
 - [`verify` called a truncated archive intact before an uploader had reported](bugs/bug-verify-before-the-first-listing.md)
 - [`verify` called an archive intact whose last objects were deleted](bugs/bug-verify-misses-last-objects.md)
 - [`verify` could take one member's digests for another's](bugs/bug-verify-reads-another-member.md)

@@ -84,8 +84,8 @@ A model reviewer that wrote none of these changes compared 02926ca0 with 6a6d969
 
 | Test or check | Verdict | Reason |
 |---|---|---|
-| `checkResumption` | Wrongly weaker, in one case | Its new exemption is right for a resumption, which has no ID. It also covers an accepted commit with a stale ID after an override, which the product must refuse. Correction: add `request.Operation == replication.ConsumerResume` to that case |
-| `requireCapacityIsUsed` | Wrongly weaker, in one case | An interval between two commits is the right measure, and 90% stays. But the wait for the first commit is not counted. A stall there lowered the rate before, and now passes under the light writer's mark of 5 or 6 s. Correction: require that this wait is at most `maxLightWait` |
+| `checkResumption` | Wrongly weaker, in one case | Its new exemption is right for a resumption, which has no ID. It also covers an accepted commit with a stale ID after an override, which the product must refuse. Corrected: the case now requires a resumption |
+| `requireCapacityIsUsed` | Wrongly weaker, in one case | An interval between two commits is the right measure, and 90% stays. But the wait for the first commit is not counted. A stall there lowered the rate before, and now passes under the light writer's mark of 5 or 6 s. Corrected: that wait is at most `maxLightWait`, and both callers pass 30 seeds |
 | The three mixed loads | Weaker for a valid reason | Load, seed, episodes and limits are unchanged. CI gives each a process of its own, so nothing changes there. Plain `go test` loses only the contention with other tests' clusters |
 | CI: the suite `simulator` | As strict | `scenario-seeds` selects exactly the other tests, and its 30 seeds start at 1 |
 | CI: the suite `race-witness` | Weaker for a valid reason | Only the three tests of `server_test.go` start goroutines of a witness, and all three still run under the race detector. A later such test needs `Serve` or `Snapshot` in its name |

@@ -1,6 +1,6 @@
 # A writer without a grant could fence out the others, and delete their consumers
 
-**Found by** reading (D9), and shown by a model tester (`writer-without-grant-fences-other-writers`).
+**Found by** reading, and shown by a model tester (`writer-without-grant-fences-other-writers`).
 
 **Cause.** A name without a grant had all rights on `default`, so every certificate of 0.3.0 gained the operations that 0.4.0 added.
 

@@ -1,6 +1,6 @@
 # Without witnesses, a new client read a deleted log
 
-**Found by** reading (L11), and shown by a model tester (`new-client-reads-deleted-log`).
+**Found by** reading, and shown by a model tester (`new-client-reads-deleted-log`).
 
 **Cause.** Only a witness's answer counted against a stale node's record, although every node stores its past removals.
 

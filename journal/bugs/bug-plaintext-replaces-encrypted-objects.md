@@ -1,6 +1,6 @@
 # Unencrypted objects were accepted in place of encrypted ones
 
-**Found by** reading (D10), and shown by a model tester (`known-d10-plaintext-replaces-encrypted-backup`).
+**Found by** reading, and shown by a model tester (`known-d10-plaintext-replaces-encrypted-backup`).
 
 **Symptom.** Someone without the key replaced a backup's parts by unencrypted ones. `backup verify` passed, and the restore had the changed row.
 

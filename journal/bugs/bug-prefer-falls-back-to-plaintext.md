@@ -1,6 +1,6 @@
 # `sslmode=prefer` streamed WAL without TLS where `psql` used it
 
-**Found by** reading (K37), and shown by a model tester (`known-k37-prefer-falls-back-to-plaintext`).
+**Found by** reading, and shown by a model tester (`known-k37-prefer-falls-back-to-plaintext`).
 
 **Cause.** Like libpq, the login continued without TLS after any failure of TLS. But crypto/tls and crypto/x509 fail for files, signatures and ciphers that OpenSSL accepts.
 

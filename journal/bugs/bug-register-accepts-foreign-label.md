@@ -1,4 +1,4 @@
-# `backup register` accepted another database's label (U4)
+# `backup register` accepted another database's label
 
 - **Found by:** the review of known bugs (`known-u4-register-accepts-foreign-label`).
 - **Symptom:** `postgres trim` then released the WAL of the only real backup.

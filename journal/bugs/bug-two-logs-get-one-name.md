@@ -1,6 +1,6 @@
 # After a rollback of all witnesses, two logs got one name, and a writer followed the renamed one
 
-**Found by** reading (L12, D5), and shown by a model tester (`two-logs-get-one-name`, `open-writer-appends-to-renamed-log`).
+**Found by** reading, and shown by a model tester (`two-logs-get-one-name`, `open-writer-appends-to-renamed-log`).
 
 **Cause.** After a restart of the witnesses, a name counted as unused while one node had not reported, although a log without a synchronous standby can be on that node alone.
 A recovery then renamed one log, and appends name only its ID.

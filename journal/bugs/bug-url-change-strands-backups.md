@@ -1,4 +1,4 @@
-# A moved or restored archive lost its backups unnoticed (D3)
+# A moved or restored archive lost its backups unnoticed
 
 - **Found by:** the review of known bugs, and a model tester (`known-d3-url-change-strands-backups`, `known-d3-restored-cluster-keeps-no-inherited-backup`).
 - **Symptom:** after a new `archive_url`, no store restored a later commit. `archive_inherited` ended while the window needed the lost cluster's backups.
