@@ -112,5 +112,5 @@ The official run failed twice after a local run had passed. So the tests of real
 | Three race tests whose standby must gain on the write rate | [Small segments on a slow disk](bugs/bug-standby-stores-small-segments-slowly.md), as before | None. That bug has a marked test now |
 | The mixed loads on 2 cores | Their load does not slow down with the cluster, and one such test used 1.7 cores of 2. The profile is flat. Two at once passed on idle cores; of six at once, four timed out | They no longer run in parallel |
 
-The plan no longer runs seed 1 of each scenario twice, nor the witnesses' single-goroutine simulations under the race detector. By the recorded durations that is about 1,200 CPU seconds; no full run has measured it.
+The plan no longer runs the witnesses' single-goroutine simulations under the race detector, which took about 1,000 CPU seconds. Leaving out seed 1 of each scenario in the default suite was tried and undone: CI must run the README's command as it is.
 A profile of all scenarios is flat: the largest part is the polled status, with 10%.
